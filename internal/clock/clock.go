@@ -1,0 +1,21 @@
+// Package clock reads the one clock that promises may rest on.
+//
+// Protocol code never calls it. It is handed the reading, as a time.Duration
+// named now, so that a simulation can hand it another.
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now returns the time since some fixed moment. It cannot be set, and unlike
+// Go's monotonic clock it runs on while the machine is suspended.
+func Now() time.Duration {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(source, &reading); err != nil {
+		panic("clock: " + err.Error()) // without a clock no answer can be proved fresh
+	}
+	return time.Duration(reading.Nano())
+}

@@ -1,0 +1,6 @@
+package clock
+
+import "golang.org/x/sys/unix"
+
+// On macOS this clock includes sleep.
+const source = unix.CLOCK_MONOTONIC_RAW
