@@ -1,0 +1,26 @@
+package priority
+
+const (
+	pageBits = 9
+	pageSize = 1 << pageBits
+)
+
+// paged is an array that grows a page at a time. It never copies its elements,
+// so growing takes no pause and no spare memory, and pointers to them stay valid.
+type paged[T any] struct {
+	pages []*[pageSize]T
+}
+
+// at returns element i, which is zero until it is first set.
+func (a *paged[T]) at(i uint32) *T {
+	if int(i>>pageBits) >= len(a.pages) {
+		a.grow(i)
+	}
+	return &a.pages[i>>pageBits][i%pageSize]
+}
+
+func (a *paged[T]) grow(i uint32) {
+	for int(i>>pageBits) >= len(a.pages) {
+		a.pages = append(a.pages, new([pageSize]T))
+	}
+}

@@ -1,0 +1,85 @@
+// Package priority chooses which changed row a feed sends next.
+//
+// It decides order and nothing else. A bad choice costs freshness, and in the
+// end readiness, but never a right answer: no promise depends on this package.
+//
+// It has no clock and no randomness, and is not safe for concurrent use. The
+// caller holds one lock over a Planner and all of its queues.
+package priority
+
+import (
+	"fmt"
+	"time"
+)
+
+// Policy is a way of ordering a feed's backlog.
+type Policy uint8
+
+const (
+	// Priority meets deadlines first, and spends what they leave on the rows that matter most.
+	Priority Policy = iota
+	// OldestFirst sends rows in the order in which the receiver began to lack them.
+	OldestFirst
+	// TopK is QuickUpdate's policy, kept for comparison. It holds no staleness bound.
+	TopK
+)
+
+var policyNames = [...]string{Priority: "priority", OldestFirst: "oldest-first", TopK: "top-k"}
+
+// ParsePolicy is the inverse of String.
+func ParsePolicy(name string) (Policy, error) {
+	for policy, known := range policyNames {
+		if known == name {
+			return Policy(policy), nil
+		}
+	}
+	return 0, fmt.Errorf("unknown policy %q: use priority, oldest-first or top-k", name)
+}
+
+func (p Policy) String() string {
+	if int(p) >= len(policyNames) {
+		return fmt.Sprintf("policy(%d)", uint8(p))
+	}
+	return policyNames[p]
+}
+
+// Ref names a row within a partition. Both numbers are small and dense.
+type Ref struct {
+	Table uint32
+	Slot  uint32
+}
+
+// Ticket names a waiting row within one queue. The feed chooses tickets, keeps
+// them small and dense, and may reuse one once it is popped or removed.
+type Ticket uint32
+
+// Item describes a change that a receiver lacks.
+type Item struct {
+	Ref
+	// Born is when the receiver began to lack the row. It is usually now,
+	// but may be far in the past, or hugely negative if it is not known.
+	Born time.Duration
+	// Bytes is about what sending the row would cost.
+	Bytes int
+	// Distance is the squared distance from the receiver's value if HasBase.
+	// If not, it is that of the last write alone, or zero if unknown.
+	Distance float32
+	HasBase  bool
+	// New says that the receiver has no such row.
+	New bool
+	// Importance is the trainer's own measure of the last write, or zero.
+	Importance float32
+}
+
+// Queue orders the rows that one receiver lacks of one partition.
+type Queue interface {
+	// Put adds a row, or updates one that is waiting. Born may move earlier, never later.
+	Put(now time.Duration, ticket Ticket, item Item)
+	// Remove forgets a row. It does nothing if the ticket is not waiting.
+	Remove(ticket Ticket)
+	// Pop removes and returns the row to send next. bytesPerSecond is this
+	// queue's share of the link, or +Inf. Only TopK holds rows back.
+	Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool)
+	// Read reports sampled lookups of any row, waiting or not, since the last report.
+	Read(now time.Duration, ref Ref, count float32)
+}
