@@ -1,0 +1,4 @@
+package store
+
+// advise does nothing: macOS has no transparent huge pages.
+func advise([]byte, bool) {}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+const (
+	// heapChunk is the largest chunk taken from the Go heap, so that a table
+	// of a few rows costs neither a page nor a mapping.
+	heapChunk = 4 << 10
+	// minMapping is the least address space reserved at once. Pages cost
+	// nothing until they are written, and mappings are limited: a node has at
+	// most one for each slab, and one more for each minMapping bytes of rows.
+	minMapping = 32 << 20
+	// noRecord ends the list of free records.
+	noRecord = math.MaxUint32
+	// linkBytes is the room that a free record needs to name the next.
+	linkBytes = 4
+)
+
+// Slab hands out records of one width, numbered densely from zero. A record
+// never moves. All but the first few lie outside the Go heap, where the
+// collector neither scans them nor keeps as much again in headroom.
+type Slab struct {
+	width, stride int
+	// chunks[c] holds the records whose number is c bits long.
+	chunks   [][]byte
+	mappings [][]byte
+	// spare is what no chunk uses yet of the last mapping.
+	spare []byte
+	// issued is how many numbers were ever handed out.
+	issued   uint32
+	nextFree uint32
+}
+
+// NewSlab returns an empty slab. Close returns its memory.
+func NewSlab(width int) *Slab {
+	return &Slab{width: width, stride: max(width, linkBytes), nextFree: noRecord}
+}
+
+// Allocate returns the number of a record of zeros.
+func (s *Slab) Allocate() uint32 {
+	if number := s.nextFree; number != noRecord {
+		record := s.record(number)
+		s.nextFree = binary.LittleEndian.Uint32(record)
+		clear(record)
+		return number
+	}
+	if s.issued == noRecord {
+		panic("store: 2^32 rows of one table in one partition; the cluster needs more partitions")
+	}
+	if bits.Len32(s.issued) == len(s.chunks) {
+		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
+	}
+	s.issued++
+	return s.issued - 1
+}
+
+// Free makes a record available to Allocate. Its memory stays with the slab.
+func (s *Slab) Free(number uint32) {
+	binary.LittleEndian.PutUint32(s.record(number), s.nextFree)
+	s.nextFree = number
+}
+
+// At returns an allocated record.
+func (s *Slab) At(number uint32) []byte { return s.record(number)[:s.width:s.width] }
+
+// Bytes returns the memory that the slab occupies: that of the most records it has held.
+func (s *Slab) Bytes() int64 { return int64(s.issued) * int64(s.stride) }
+
+// Close empties the slab. No record may be used afterwards.
+func (s *Slab) Close() {
+	for _, mapping := range s.mappings {
+		unmap(mapping)
+	}
+	*s = *NewSlab(s.width)
+}
+
+func (s *Slab) record(number uint32) []byte {
+	chunk := bits.Len32(number)
+	offset := (int(number) - 1<<chunk>>1) * s.stride
+	return s.chunks[chunk][offset : offset+s.stride]
+}
+
+func (s *Slab) reserve(size int) []byte {
+	if size <= heapChunk {
+		return make([]byte, size)
+	}
+	if size > len(s.spare) {
+		// A huge page is resident from its first byte on, so only a slab that
+		// is already large can afford a partly used one.
+		s.spare = mapZeros(max(size, minMapping), len(s.mappings) > 0)
+		s.mappings = append(s.mappings, s.spare)
+	}
+	chunk := s.spare[:size]
+	s.spare = s.spare[size:]
+	return chunk
+}
