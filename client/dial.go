@@ -1,0 +1,52 @@
+// Package client publishes rows to a Freshet cluster and looks them up.
+//
+// A trainer uses a [Publisher], and a ranker a [Reader]. Both learn the shape
+// of the cluster from the nodes that they are given, and both find another
+// node when one fails. [DialHost] talks to one host and no other.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// describePatience is how long one node may take to describe the cluster.
+const describePatience = 3 * time.Second
+
+// dial returns a connection that connects when first used. The caller's options win.
+func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
+	// gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
+	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: describePatience}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return connection, nil
+}
+
+// describe asks one node for the shape of the cluster.
+func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	defer cancel()
+	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if description.Partitions == 0 || description.Groups == 0 {
+		return nil, errors.New("its description of the cluster has no partitions or no groups")
+	}
+	return description, nil
+}

@@ -1,0 +1,36 @@
+# A training site and two regions. Give every origin node and relay a copy.
+# Budgets and weights can be edited, and tables added, while the nodes run.
+cluster: ranking
+
+staleness:
+  target: 10m # rows are scheduled to arrive within this
+  bound: 15m # a host refuses lookups rather than serve older rows
+
+tables:
+  - {name: users, format: fp16, dimension: 128}
+  - {name: items, format: int8, dimension: 64, weight: 2}
+  - {name: tower, format: fp32, dense: true}
+
+origin:
+  site: training
+  nodes:
+    - {name: origin-1, address: "10.0.0.1:7400"}
+    - {name: origin-2, address: "10.0.0.2:7400"}
+    - {name: origin-3, address: "10.0.0.3:7400"}
+
+# Hosts are not listed. Each joins by naming its region, its shard and a relay.
+regions:
+  - name: europe
+    relays:
+      - {name: europe-1, address: "10.1.0.1:7400"}
+      - {name: europe-2, address: "10.1.0.2:7400"}
+  - name: asia
+    relays:
+      - {name: asia-1, address: "10.2.0.1:7400"}
+      - {name: asia-2, address: "10.2.0.2:7400"}
+
+# A budget holds in each direction, and counts every byte on the wire.
+links:
+  - {from: training, to: europe, budget: 10Gbps}
+  - {from: training, to: asia, budget: 10Gbps}
+  - {from: europe, to: asia, budget: 10Gbps}

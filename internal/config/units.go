@@ -1,0 +1,121 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Rate is a number of bits a second.
+type Rate float64
+
+// MinimumBudget leaves room for rows beside the pings and reports on a link.
+const MinimumBudget Rate = 100e3
+
+// ParseRate reads a rate such as "10Gbps" or "66.7Mbps". The unit is
+// required and its case matters, because "MBps" would mean eight times as much.
+func ParseRate(text string) (Rate, error) {
+	bits, unit, err := humanize.ParseSI(strings.Replace(text, "Kbps", "kbps", 1))
+	if err != nil || unit != "bps" || math.IsInf(bits, 0) {
+		return 0, fmt.Errorf("%q is not a rate: write bits a second, such as 10Gbps, 66.7Mbps or 500kbps", text)
+	}
+	return Rate(bits), nil
+}
+
+func (r Rate) String() string {
+	value, prefix := humanize.ComputeSI(math.Round(float64(r)))
+	return strconv.FormatFloat(value, 'g', 4, 64) + prefix + "bps"
+}
+
+func parseBudget(text string) (Rate, error) {
+	budget, err := ParseRate(text)
+	if err == nil && budget < MinimumBudget {
+		err = fmt.Errorf("%s is too little to keep a link alive: allow at least %s", text, MinimumBudget)
+	}
+	return budget, err
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < time.Second {
+		return 0, fmt.Errorf("%q is not a duration of a second or more: write it like 90s, 15m or 6h", text)
+	}
+	return duration, nil
+}
+
+func parseBound(text string) (time.Duration, error) {
+	if text == "off" {
+		return 0, nil
+	}
+	return parseDuration(text)
+}
+
+func parseSize(text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return 0, fmt.Errorf("%q is not a size: write it like 512MiB or 16GB", text)
+	}
+	return int64(size), nil
+}
+
+func between(least, most int) func(string) (int, error) {
+	return func(text string) (int, error) {
+		count, err := strconv.Atoi(text)
+		if err != nil || count < least || count > most {
+			return 0, fmt.Errorf("%q is out of range: use a whole number from %d to %d", text, least, most)
+		}
+		return count, nil
+	}
+}
+
+func parseWeight(text string) (float64, error) {
+	weight, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(weight >= 1e-6 && weight <= 1e6) {
+		return 0, fmt.Errorf("%q is out of range: use a number from 0.000001 to 1000000, where 1 is usual", text)
+	}
+	return weight, nil
+}
+
+// either returns a parser that gives true for one word and false for the other.
+func either(yes, no string) func(string) (bool, error) {
+	return func(text string) (bool, error) {
+		if text != yes && text != no {
+			return false, fmt.Errorf("%q is not a choice: use %s or %s", text, yes, no)
+		}
+		return text == yes, nil
+	}
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+func parseName(text string) (string, error) {
+	if !namePattern.MatchString(text) {
+		return "", fmt.Errorf("%q is not a name: use up to 128 letters, digits, dots, dashes and underscores", text)
+	}
+	return text, nil
+}
+
+func parseAddress(text string) (string, error) {
+	host, port, err := net.SplitHostPort(text)
+	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || number == 0 || number > math.MaxUint16 {
+		return "", fmt.Errorf("%q is not an address: write HOST:PORT, such as 10.0.0.1:7400", text)
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot dial %q: give the node's own address here, and pass this one to --listen", text)
+	}
+	return text, nil
+}
+
+// oneOf joins words as "a, b or c".
+func oneOf(words []string) string {
+	if len(words) < 2 {
+		return strings.Join(words, "")
+	}
+	return strings.Join(words[:len(words)-1], ", ") + " or " + words[len(words)-1]
+}

@@ -1,0 +1,145 @@
+package config
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"reflect"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const pollEvery = 250 * time.Millisecond
+
+// Watcher keeps the configuration of a running node in step with its file.
+// A file that is wrong, or asks for more than a running node can change, is
+// refused whole. It is safe for concurrent use.
+type Watcher struct {
+	path string
+	log  *slog.Logger
+	seen []byte // the text last acted on; only Run touches it
+
+	mutex   sync.Mutex
+	current *Config
+	refusal error
+}
+
+// Watch loads the file at path. Call Run to follow its changes.
+func Watch(path string, log *slog.Logger) (*Watcher, error) {
+	config, err := Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Watcher{path: path, log: log, current: config}, nil
+}
+
+// Current returns the newest configuration that was accepted.
+func (w *Watcher) Current() *Config {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.current
+}
+
+// Refusal returns why the file as it stands is not in force, or nil if it is.
+func (w *Watcher) Refusal() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.refusal
+}
+
+// Run reloads the file when it changes and on SIGHUP, until ctx ends. It
+// calls apply with each new configuration, before Current returns it.
+func (w *Watcher) Run(ctx context.Context, apply func(*Config)) {
+	hangup := make(chan os.Signal, 1)
+	signal.Notify(hangup, syscall.SIGHUP)
+	defer signal.Stop(hangup)
+	poll := time.NewTicker(pollEvery)
+	defer poll.Stop()
+
+	var previous []byte
+	for {
+		asked := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangup:
+			asked = true
+		case <-poll.C:
+		}
+		// A file caught half written can be valid and wrong, so a change
+		// counts only once two polls in a row have read the same text.
+		text, err := os.ReadFile(w.path)
+		if err != nil {
+			w.seen = nil
+			w.refuse(err)
+		} else if asked || bytes.Equal(text, previous) && !bytes.Equal(text, w.seen) {
+			w.seen = text
+			w.reload(text, apply)
+		}
+		previous = text
+	}
+}
+
+func (w *Watcher) reload(text []byte, apply func(*Config)) {
+	next, err := Parse(text)
+	if err == nil {
+		err = w.Current().CanBecome(next)
+	}
+	if err != nil {
+		w.refuse(fmt.Errorf("%s: %w", w.path, err))
+		return
+	}
+	if !reflect.DeepEqual(next, w.Current()) {
+		apply(next)
+		w.log.Info("reloaded the configuration", "path", w.path)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.current, w.refusal = next, nil
+}
+
+func (w *Watcher) refuse(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.refusal == nil || w.refusal.Error() != err.Error() {
+		w.log.Error("kept the old configuration", "error", err)
+	}
+	w.refusal = err
+}
+
+// CanBecome returns why a running node cannot move from c to next, if it
+// cannot. Budgets and weights may change, and tables may be added.
+func (c *Config) CanBecome(next *Config) error {
+	if c.Fingerprint() != next.Fingerprint() {
+		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
+	}
+	for _, table := range c.Tables {
+		if successor, err := next.Table(table.Name); err != nil || successor.ID() != table.ID() {
+			return fmt.Errorf("tables: %q was removed or reshaped: put it back, and add a new shape under a new name", table.Name)
+		}
+	}
+	sameLinks := len(c.Links) == len(next.Links)
+	for _, link := range c.Links {
+		sameLinks = sameLinks && linked(next.Links, link.From, link.To)
+	}
+	for _, section := range []struct {
+		name string
+		same bool
+	}{
+		{"staleness", c.Staleness == next.Staleness},
+		{"feeds", c.Feeds == next.Feeds},
+		{"origin", c.Origin.Site == next.Origin.Site && reflect.DeepEqual(c.Origin.Nodes, next.Origin.Nodes)},
+		{"regions", reflect.DeepEqual(c.Regions, next.Regions)},
+		{"links", sameLinks},
+	} {
+		if !section.same {
+			return errors.New(section.name + ": only budgets, weights and new tables take effect while a node runs: restart it, or undo the change")
+		}
+	}
+	return nil
+}
