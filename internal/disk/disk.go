@@ -1,0 +1,68 @@
+// Package disk is a node's data folder: a real one, or one in memory that can
+// lose power, fill up and rot.
+package disk
+
+import (
+	"errors"
+	"io"
+)
+
+// FS is one flat folder. It is safe for concurrent use.
+//
+// A file's contents are durable once its Sync returns, and its name once
+// SyncFolder does. A crash keeps any subset of the rest.
+type FS interface {
+	// Create makes an empty file, or empties the one of that name.
+	Create(name string) (File, error)
+	// Open opens a file to read and write. If there is none, the error is fs.ErrNotExist.
+	Open(name string) (File, error)
+	// Rename replaces newName atomically.
+	Rename(oldName, newName string) error
+	Remove(name string) error
+	// List returns the names in the folder, sorted.
+	List() ([]string, error)
+	SyncFolder() error
+	// Lock keeps other processes out until the result is closed or this one
+	// dies. If another holds the lock, the error is ErrLocked.
+	Lock() (io.Closer, error)
+	// String says where the folder is.
+	String() string
+}
+
+// File is an open file. Read and Write share a position that starts at zero.
+type File interface {
+	io.ReadWriteCloser
+	io.ReaderAt
+	io.WriterAt
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the contents durable. After it fails, what it was to write
+	// may be lost even though a later Sync succeeds.
+	Sync() error
+}
+
+// ErrLocked says that a folder is in use.
+var ErrLocked = errors.New("another process is using it: stop that one, or give this one another --data")
+
+// unfinished ends the name of a file that Replace is writing.
+const unfinished = ".tmp"
+
+// Replace makes name hold what write writes, durably. After an error or a
+// crash, name holds either all of that or what it held before.
+func Replace(folder FS, name string, write func(io.Writer) error) error {
+	file, err := folder.Create(name + unfinished)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = folder.Rename(name+unfinished, name)
+	}
+	if err != nil {
+		_ = folder.Remove(name + unfinished) // only to free space: nothing reads it
+		return err
+	}
+	return folder.SyncFolder()
+}

@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// IdentityFile says whose a folder is: a line of JSON, then a line with its
+	// checksum. Later formats must keep that layout, to be told from damage.
+	IdentityFile = "IDENTITY"
+	// format numbers the layout of a data folder and of everything in it.
+	format = 1
+	// maxIdentityBytes is far more than any identity needs.
+	maxIdentityBytes = 64 << 10
+)
+
+var (
+	// ErrForeign says that a folder must not be used by this node.
+	ErrForeign = errors.New("give this node its own --data, or empty the folder if its contents may go")
+	// ErrDamaged says that a file is not as it was written.
+	ErrDamaged = errors.New("damaged")
+)
+
+// Identity is what must never change for a data folder.
+type Identity struct {
+	Cluster    string `json:"cluster"`
+	Role       string `json:"role"`
+	Node       string `json:"node"`
+	Partitions int    `json:"partitions"`
+	Groups     int    `json:"groups"`
+}
+
+type signature struct {
+	Format int `json:"format"`
+	Identity
+}
+
+// Claim locks a folder and signs it. Closing the result unlocks it.
+func Claim(folder FS, self Identity) (io.Closer, error) {
+	lock, err := folder.Lock()
+	if err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", folder, err)
+	}
+	if err := Sign(folder, self); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+// Sign checks that a folder is self's, and makes it so if it is nobody's.
+// The error is ErrForeign if it is another's, and ErrDamaged if that cannot be told.
+func Sign(folder FS, self Identity) error {
+	found, err := readSignature(folder)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = Replace(folder, IdentityFile, signature{format, self}.writeTo)
+	case errors.Is(err, ErrDamaged):
+		err = fmt.Errorf("%s is %w: if the folder is this node's, delete that file", IdentityFile, err)
+	case err == nil:
+		err = found.admit(self)
+	}
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", folder, err)
+	}
+	return nil
+}
+
+func (s signature) admit(self Identity) error {
+	switch {
+	case s.Format != format:
+		return fmt.Errorf("it is in format %d, and this freshet reads format %d: run the release that wrote it, or %w",
+			s.Format, format, ErrForeign)
+	case s.Cluster != self.Cluster:
+		return fmt.Errorf("it belongs to cluster %q, not %q: %w", s.Cluster, self.Cluster, ErrForeign)
+	case s.Role != self.Role || s.Node != self.Node:
+		return fmt.Errorf("it belongs to %s %q, not %s %q: %w", s.Role, s.Node, self.Role, self.Node, ErrForeign)
+	case s.Identity != self:
+		return fmt.Errorf("it holds %d partitions in %d groups, not %d in %d, and a cluster's shape is fixed: restore partitions and groups, or %w",
+			s.Partitions, s.Groups, self.Partitions, self.Groups, ErrForeign)
+	}
+	return nil
+}
+
+func (s signature) writeTo(w io.Writer) error {
+	line, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(withChecksum(line))
+	return err
+}
+
+func withChecksum(line []byte) []byte { return fmt.Appendf(nil, "%s\n%016x\n", line, xxh3.Hash(line)) }
+
+func readSignature(folder FS) (signature, error) {
+	file, err := folder.Open(IdentityFile)
+	if err != nil {
+		return signature{}, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxIdentityBytes))
+	if err != nil {
+		return signature{}, err
+	}
+	var found signature
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	if !bytes.Equal(text, withChecksum(line)) || json.Unmarshal(line, &found) != nil {
+		return signature{}, ErrDamaged
+	}
+	return found, nil
+}

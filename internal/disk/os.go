@@ -1,0 +1,104 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS returns the folder at path, and creates it durably if it is missing.
+func OS(path string) (FS, error) {
+	if err := makeFolder(filepath.Clean(path)); err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	return osFolder(path), nil
+}
+
+func makeFolder(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		return fmt.Errorf("%s is a file: name a folder", path)
+	}
+	parent := filepath.Dir(path)
+	if !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := makeFolder(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return osFolder(parent).SyncFolder()
+}
+
+type osFolder string
+
+func (f osFolder) String() string { return string(f) }
+
+func (f osFolder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f osFolder) Create(name string) (File, error) { return f.open(name, os.O_CREATE|os.O_TRUNC) }
+
+func (f osFolder) Open(name string) (File, error) { return f.open(name, 0) }
+
+func (f osFolder) open(name string, flags int) (File, error) {
+	file, err := os.OpenFile(f.path(name), os.O_RDWR|flags, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (f osFolder) Rename(oldName, newName string) error {
+	return os.Rename(f.path(oldName), f.path(newName))
+}
+
+func (f osFolder) Remove(name string) error { return os.Remove(f.path(name)) }
+
+func (f osFolder) List() ([]string, error) {
+	entries, err := os.ReadDir(string(f))
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+func (f osFolder) SyncFolder() error {
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Lock locks the folder itself, which works even on a full disk.
+func (f osFolder) Lock() (io.Closer, error) {
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(err, folder.Close())
+	}
+	return folder, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
