@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -49,4 +50,8 @@ func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.Desc
 		return nil, errors.New("its description of the cluster has no partitions or no groups")
 	}
 	return description, nil
+}
+
+func addressOf(connection *grpc.ClientConn) string {
+	return strings.TrimPrefix(connection.Target(), "passthrough:///")
 }

@@ -58,6 +58,10 @@ func (w *Watcher) Run(ctx context.Context, apply func(*Config)) {
 	hangup := make(chan os.Signal, 1)
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
+	w.follow(ctx, hangup, apply)
+}
+
+func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply func(*Config)) {
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
 

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/partition"
+)
+
+// forgetAfter is how long a host that no relay lists remains a last resort.
+// Hosts go on serving while their relays restart.
+const forgetAfter = time.Minute
+
+// routes is one view of a region. It never changes once made.
+type routes struct {
+	tables []Table
+	// holders lists each partition's hosts by address, so that the partitions
+	// of one shard have equal lists, and one choice sends them to one host.
+	holders [][]*server
+}
+
+// server is a host as a Reader knows it.
+type server struct {
+	connection *grpc.ClientConn
+	ready      atomic.Bool               // by a relay's latest word
+	shunned    atomic.Pointer[time.Time] // until when, after it failed or stalled
+
+	// Only discovery touches these.
+	partitions []partition.ID
+	listed     time.Time
+}
+
+// discovery learns a region's hosts from its relays. It is not safe for concurrent use.
+type discovery struct {
+	options []grpc.DialOption
+	relays  map[string]*grpc.ClientConn // by address
+	servers map[string]*server          // by address
+}
+
+func (d *discovery) addRelay(address string) error {
+	if d.relays[address] != nil {
+		return nil
+	}
+	connection, err := dial(address, d.options)
+	if err == nil {
+		d.relays[address] = connection
+	}
+	return err
+}
+
+// refresh asks every relay, since each lists only the hosts that it feeds.
+func (d *discovery) refresh(ctx context.Context) (*routes, error) {
+	descriptions, err := d.ask(ctx)
+	if len(descriptions) == 0 {
+		return nil, fmt.Errorf("no relay answered: %w", err)
+	}
+	now, first := time.Now(), descriptions[0]
+	view := &routes{holders: make([][]*server, first.Partitions)}
+	ready := map[string]bool{}
+	for _, description := range descriptions {
+		if description.Site != first.Site || description.Fingerprint != first.Fingerprint {
+			return nil, fmt.Errorf("relays %s and %s serve different regions or clusters: list one region's relays", first.Node, description.Node)
+		}
+		if len(description.Tables) > len(view.tables) { // a new table may not have reached every relay
+			view.tables = tablesOf(description)
+		}
+		if err := d.learn(now, description, ready); err != nil {
+			return nil, err
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
+		server := d.servers[address]
+		if now.Sub(server.listed) > forgetAfter {
+			server.connection.Close()
+			delete(d.servers, address)
+			continue
+		}
+		server.ready.Store(ready[address])
+		for _, p := range server.partitions {
+			if int(p) < len(view.holders) {
+				view.holders[p] = append(view.holders[p], server)
+			}
+		}
+	}
+	return view, nil
+}
+
+func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse, ready map[string]bool) error {
+	for _, relay := range description.Relays {
+		if err := d.addRelay(relay.Address); err != nil {
+			return err
+		}
+	}
+	for _, host := range description.Hosts {
+		if d.servers[host.Address] == nil {
+			connection, err := dial(host.Address, d.options)
+			if err != nil {
+				return err
+			}
+			d.servers[host.Address] = &server{connection: connection}
+		}
+		server := d.servers[host.Address]
+		server.partitions, server.listed = partitionsOf(host, int(description.Partitions)), now
+		ready[host.Address] = ready[host.Address] || host.Ready
+	}
+	return nil
+}
+
+// ask returns the descriptions of the relays that answer, and the errors of the rest.
+func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, error) {
+	addresses := slices.Sorted(maps.Keys(d.relays))
+	descriptions := make([]*freshetv1.DescribeResponse, len(addresses))
+	failures := make([]error, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() {
+			switch description, err := describe(ctx, d.relays[address]); {
+			case err != nil:
+				failures[i] = fmt.Errorf("%s: %w", address, err)
+			case description.Role != freshetv1.Role_ROLE_RELAY:
+				failures[i] = fmt.Errorf("%s is %s, which is not a relay: give a relay's address", address, description.Node)
+			default:
+				descriptions[i] = description
+			}
+		})
+	}
+	asking.Wait()
+	answered := slices.DeleteFunc(descriptions, func(d *freshetv1.DescribeResponse) bool { return d == nil })
+	return answered, errors.Join(failures...)
+}
+
+func (d *discovery) close() {
+	for _, connection := range d.relays {
+		connection.Close()
+	}
+	for _, server := range d.servers {
+		server.connection.Close()
+	}
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/partition"
+)
+
+// NotReadyError is a host's refusal to answer because it cannot prove that its
+// rows are fresh enough. It passes by itself once the host has caught up.
+type NotReadyError struct {
+	Host   string
+	Reason string
+	// Age is how far behind the host may be, or zero if it cannot tell.
+	Age time.Duration
+}
+
+func (e *NotReadyError) Error() string {
+	return fmt.Sprintf("host %s is not ready: %s", e.Host, e.Reason)
+}
+
+// Host talks to one host, and never moves to another. It is for tools and
+// checks; rankers use a [Reader]. It is safe for concurrent use.
+type Host struct {
+	connection  *grpc.ClientConn
+	description atomic.Pointer[freshetv1.DescribeResponse]
+}
+
+// DialHost connects to the host at address, which need not be ready.
+func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (*Host, error) {
+	connection, err := dial(address, options)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{connection: connection}
+	if _, err := h.describe(ctx); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return h, nil
+}
+
+// Close ends the connection.
+func (h *Host) Close() error { return h.connection.Close() }
+
+// Name returns the host's name.
+func (h *Host) Name() string { return h.description.Load().Node }
+
+// Tables lists the cluster's tables.
+func (h *Host) Tables() []Table { return tablesOf(h.description.Load()) }
+
+// Holds reports whether a row of a known table lies in the host's shard.
+func (h *Host) Holds(table string, id uint64) bool {
+	description := h.description.Load()
+	known, err := findTable(tablesOf(description), table)
+	count := int(description.Partitions)
+	return err == nil && slices.Contains(partitionsOf(description.Hosts[0], count), partition.Of(known.id().Key(id), count))
+}
+
+// Ready returns nil if the host is answering lookups, and a [*NotReadyError] if it refuses them.
+func (h *Host) Ready(ctx context.Context) error {
+	self, err := h.describe(ctx)
+	if err == nil && !self.Ready {
+		return &NotReadyError{Host: self.Name, Reason: self.Reason}
+	}
+	return err
+}
+
+// Lookup returns rows that lie in the host's shard: all of them, or an error.
+func (h *Host) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, error) {
+	known, err := h.table(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	return lookUp(ctx, h.connection, known, ids)
+}
+
+// Scan yields the host's live rows of a table, a page at a time and in no
+// useful order. An error, such as a [*NotReadyError], is the last thing yielded.
+func (h *Host) Scan(ctx context.Context, table string) iter.Seq2[*Rows, error] {
+	return func(yield func(*Rows, error) bool) {
+		var token []byte
+		for {
+			page, next, err := h.page(ctx, table, token)
+			if !yield(page, err) || len(next) == 0 {
+				return
+			}
+			token = next
+		}
+	}
+}
+
+func (h *Host) page(ctx context.Context, table string, token []byte) (_ *Rows, next []byte, _ error) {
+	known, err := h.table(ctx, table)
+	if err != nil {
+		return nil, nil, err
+	}
+	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, &freshetv1.ScanRequest{Table: table, PageToken: token})
+	if err != nil {
+		return nil, nil, hostError(h.connection, err)
+	}
+	rows, err := parseRows(known, page.Ids, &freshetv1.LookupResponse{
+		Values: page.Values, Versions: page.Versions, Lengths: page.Lengths,
+		Found: slices.Repeat([]bool{true}, len(page.Ids)), Host: h.Name(),
+	})
+	if err != nil {
+		return nil, nil, hostError(h.connection, err)
+	}
+	return rows, page.NextPageToken, nil
+}
+
+// table finds a table, asking the host again in case it was added lately.
+func (h *Host) table(ctx context.Context, name string) (Table, error) {
+	if table, err := findTable(h.Tables(), name); err == nil {
+		return table, nil
+	}
+	if _, err := h.describe(ctx); err != nil {
+		return Table{}, err
+	}
+	return findTable(h.Tables(), name)
+}
+
+func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
+	description, err := describe(ctx, h.connection)
+	if err != nil {
+		return nil, hostError(h.connection, err)
+	}
+	if description.Role != freshetv1.Role_ROLE_HOST || len(description.Hosts) != 1 {
+		return nil, fmt.Errorf("%s is %s, which is not a host: give a host's address", addressOf(h.connection), description.Node)
+	}
+	h.description.Store(description)
+	return description.Hosts[0], nil
+}
+
+func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids []uint64) (*Rows, error) {
+	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids})
+	if err != nil {
+		return nil, hostError(connection, err)
+	}
+	rows, err := parseRows(table, ids, answer)
+	if err != nil {
+		return nil, hostError(connection, err)
+	}
+	return rows, nil
+}
+
+// hostError turns a refusal into its type, and says where any other error came from.
+func hostError(connection *grpc.ClientConn, err error) error {
+	for _, detail := range status.Convert(err).Details() {
+		if refusal, ok := detail.(*freshetv1.NotReady); ok {
+			return &NotReadyError{Host: refusal.Host, Reason: refusal.Reason, Age: refusal.Age.AsDuration()}
+		}
+	}
+	return fmt.Errorf("host %s: %w", addressOf(connection), err)
+}
+
+// partitionsOf returns what a host holds, or nothing if its shard makes no sense.
+func partitionsOf(host *freshetv1.Host, count int) []partition.ID {
+	if host.ShardIndex >= host.ShardCount {
+		return nil
+	}
+	return partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Partitions(count)
+}

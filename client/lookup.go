@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/partition"
+)
+
+const (
+	// maxCopies is the most hosts asked for one row, so that a region that
+	// refuses everything does not multiply its own load by its size.
+	maxCopies = 4
+	// shunFor is how long a host that failed or stalled is asked last.
+	shunFor = time.Second
+	// denseHedge lengthens the hedge for dense layers, which are slow by being large.
+	denseHedge = 20
+)
+
+// lookup is one call of Reader.Lookup. Only the calling goroutine touches it.
+type lookup struct {
+	routes     *routes
+	rows       *Rows
+	turn       int // picks among equally good hosts
+	unanswered int
+	waiting    []*request
+	finished   chan *request
+	failures   []error
+}
+
+// request asks one host for some of a lookup's rows.
+type request struct {
+	positions []int     // in the lookup
+	asked     []*server // for these rows so far; the last is this request's
+	hedged    bool      // the rows have been passed on to other hosts
+
+	answer *Rows
+	err    error
+}
+
+func newLookup(view *routes, table Table, ids []uint64) *lookup {
+	return &lookup{routes: view, rows: newRows(table, ids), turn: rand.Int(), unanswered: len(ids), finished: make(chan *request)}
+}
+
+func (l *lookup) run(ctx context.Context, hedge time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if l.rows.Table.Dimension == 0 {
+		hedge *= denseHedge
+	}
+	slow := time.NewTicker(hedge)
+	defer slow.Stop()
+
+	all := make([]int, l.unanswered)
+	for i := range all {
+		all[i] = i
+	}
+	l.ask(ctx, all, nil)
+	for l.unanswered > 0 && len(l.waiting) > 0 && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case r := <-l.finished:
+			l.finish(ctx, r)
+		case <-slow.C:
+			for _, r := range l.waiting {
+				l.passOn(ctx, r)
+			}
+		}
+	}
+	if l.unanswered == 0 {
+		return nil
+	}
+	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(all), errors.Join(append(l.failures, ctx.Err())...))
+}
+
+// ask sends each unanswered row to the best of its hosts that was not asked before.
+func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
+	table, now := l.rows.Table.id(), time.Now()
+	chosen := map[partition.ID]*server{}
+	shares := map[*server][]int{}
+	for _, i := range positions {
+		if l.rows.Hosts[i] != "" {
+			continue
+		}
+		p := partition.Of(table.Key(l.rows.IDs[i]), len(l.routes.holders))
+		host, known := chosen[p]
+		if !known {
+			host = l.choose(now, p, before)
+			chosen[p] = host
+		}
+		shares[host] = append(shares[host], i)
+	}
+	if shares[nil] != nil && len(before) == 0 {
+		l.failures = append(l.failures, errors.New("the relays know of no host that holds them: start a host for each shard"))
+	}
+	for host, share := range shares {
+		if host != nil {
+			l.send(ctx, &request{positions: share, asked: append(slices.Clip(before), host)})
+		}
+	}
+}
+
+// choose prefers hosts that are thought to be well, and spreads lookups evenly over them.
+func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server {
+	var well, doubtful []*server
+	for _, host := range l.routes.holders[p] {
+		switch until := host.shunned.Load(); {
+		case slices.Contains(before, host):
+		case host.ready.Load() && (until == nil || now.After(*until)):
+			well = append(well, host)
+		default:
+			doubtful = append(doubtful, host)
+		}
+	}
+	if len(well) == 0 {
+		well = doubtful
+	}
+	if len(well) == 0 || len(before) >= maxCopies {
+		return nil
+	}
+	return well[l.turn%len(well)]
+}
+
+func (l *lookup) send(ctx context.Context, r *request) {
+	ids := make([]uint64, len(r.positions))
+	for j, i := range r.positions {
+		ids[j] = l.rows.IDs[i]
+	}
+	l.waiting = append(l.waiting, r)
+	table, finished := l.rows.Table, l.finished
+	go func() {
+		r.answer, r.err = lookUp(ctx, r.host().connection, table, ids)
+		select {
+		case finished <- r:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// finish takes an answer's rows, unless another host was quicker with them.
+func (l *lookup) finish(ctx context.Context, r *request) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *request) bool { return other == r })
+	if r.err != nil {
+		l.failures = append(l.failures, r.err)
+		l.passOn(ctx, r)
+		return
+	}
+	for j, i := range r.positions {
+		if l.rows.Hosts[i] == "" {
+			l.rows.take(i, r.answer, j)
+			l.unanswered--
+		}
+	}
+}
+
+// passOn asks other hosts for the rows of a request that failed or is slow.
+func (l *lookup) passOn(ctx context.Context, r *request) {
+	if r.hedged || ctx.Err() != nil {
+		return
+	}
+	r.hedged = true
+	r.host().shunned.Store(new(time.Now().Add(shunFor)))
+	l.ask(ctx, r.positions, r.asked)
+}
+
+func (r *request) host() *server { return r.asked[len(r.asked)-1] }

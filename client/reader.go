@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+const (
+	// DefaultHedge is how long a Reader waits for a host before it also asks another.
+	DefaultHedge = 100 * time.Millisecond
+
+	refreshEvery = 5 * time.Second
+	// refreshGap limits how often failing lookups send a Reader back to the relays.
+	refreshGap = 250 * time.Millisecond
+)
+
+// Reader looks up rows in one region. It learns the hosts from the relays,
+// splits each batch over their shards, and moves to another copy when a host
+// is down, slow or not ready. It is safe for concurrent use.
+//
+// Two copies may differ within the staleness bound, so successive lookups of a
+// row can see its version fall. On any one host it never does.
+type Reader struct {
+	routes atomic.Pointer[routes]
+	hedge  atomic.Int64
+
+	doubt   chan struct{} // asks for an early refresh
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+// NewReader connects to a region through any of its relays. The context bounds
+// only this call.
+func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption) (*Reader, error) {
+	d := &discovery{options: options, relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
+	view, err := firstRoutes(ctx, d, relays)
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	r := &Reader{doubt: make(chan struct{}, 1), stopped: make(chan struct{})}
+	r.routes.Store(view)
+	r.SetHedge(DefaultHedge)
+	ctx, r.stop = context.WithCancel(context.WithoutCancel(ctx))
+	go r.follow(ctx, d)
+	return r, nil
+}
+
+func firstRoutes(ctx context.Context, d *discovery, relays []string) (*routes, error) {
+	if len(relays) == 0 {
+		return nil, errors.New("no relays: give the address of at least one relay of the region")
+	}
+	for _, address := range relays {
+		if err := d.addRelay(address); err != nil {
+			return nil, err
+		}
+	}
+	given := len(d.relays)
+	view, err := d.refresh(ctx)
+	if err == nil && len(d.relays) > given {
+		return d.refresh(ctx)
+	}
+	return view, err
+}
+
+// follow keeps the routes current. While no relay answers, the last ones stand.
+func (r *Reader) follow(ctx context.Context, d *discovery) {
+	defer close(r.stopped)
+	defer d.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.doubt:
+		case <-time.After(refreshEvery):
+		}
+		if view, err := d.refresh(ctx); err == nil {
+			r.routes.Store(view)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(refreshGap):
+		}
+	}
+}
+
+func (r *Reader) doubtRoutes() {
+	select {
+	case r.doubt <- struct{}{}:
+	default:
+	}
+}
+
+// Close ends the Reader's connections.
+func (r *Reader) Close() error {
+	r.stop()
+	<-r.stopped
+	return nil
+}
+
+// SetHedge sets how long to wait for a host before also asking another.
+// A little above the usual 99th percentile is a good choice.
+func (r *Reader) SetHedge(after time.Duration) { r.hedge.Store(int64(max(after, time.Millisecond))) }
+
+// Tables lists the cluster's tables.
+func (r *Reader) Tables() []Table { return append([]Table(nil), r.routes.Load().tables...) }
+
+// Lookup returns the rows with the given ids, which may repeat.
+//
+// If some rows could not be had from any host, it returns the rest together
+// with an error, which wraps a [*NotReadyError] if a host refused. Rows.Hosts
+// tells them apart. For an unknown table the rows are nil.
+func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, error) {
+	view := r.routes.Load()
+	known, err := findTable(view.tables, table)
+	if err != nil {
+		r.doubtRoutes()
+		return nil, err
+	}
+	l := newLookup(view, known, ids)
+	err = l.run(ctx, time.Duration(r.hedge.Load()))
+	if len(l.failures) > 0 {
+		r.doubtRoutes()
+	}
+	return l.rows, err
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"fmt"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// Rows is the answer to a lookup, or a page of a scan. Its slices have an
+// entry for each id. Each row is whole and was published, but two rows may
+// come from different moments.
+type Rows struct {
+	Table Table
+	IDs   []uint64
+	// Values holds the rows end to end, with zeros for a row that was not
+	// found. It is nil for dense layers: use Value.
+	Values []byte
+	// Versions never go backward on one host. For a row that was not found,
+	// this is a version at which it did not exist.
+	Versions []uint64
+	Found    []bool
+	// Hosts names the host that answered for each row, and is empty for a row
+	// that none did.
+	Hosts []string
+
+	layers [][]byte
+}
+
+func newRows(table Table, ids []uint64) *Rows {
+	rows := &Rows{
+		Table:    table,
+		IDs:      ids,
+		Versions: make([]uint64, len(ids)),
+		Found:    make([]bool, len(ids)),
+		Hosts:    make([]string, len(ids)),
+	}
+	if table.Dimension == 0 {
+		rows.layers = make([][]byte, len(ids))
+	} else {
+		rows.Values = make([]byte, len(ids)*table.Width())
+	}
+	return rows
+}
+
+// Value returns the bytes of the i-th row, or nil if it was not found.
+func (r *Rows) Value(i int) []byte {
+	switch width := r.Table.Width(); {
+	case !r.Found[i]:
+		return nil
+	case width == 0:
+		return r.layers[i]
+	default:
+		return r.Values[i*width : (i+1)*width : (i+1)*width]
+	}
+}
+
+// take makes the i-th row a copy of the j-th of other.
+func (r *Rows) take(i int, other *Rows, j int) {
+	r.Versions[i], r.Found[i], r.Hosts[i] = other.Versions[j], other.Found[j], other.Hosts[j]
+	if width := r.Table.Width(); width == 0 {
+		r.layers[i] = other.layers[j]
+	} else {
+		copy(r.Values[i*width:], other.Value(j))
+	}
+}
+
+// parseRows checks that an answer has the shape of its question, and wraps it.
+func parseRows(table Table, ids []uint64, answer *freshetv1.LookupResponse) (*Rows, error) {
+	size, lengths := uint64(len(ids)*table.Width()), 0
+	if table.Dimension == 0 {
+		lengths = len(ids)
+		for _, length := range answer.Lengths {
+			size += uint64(length)
+		}
+	}
+	if len(answer.Versions) != len(ids) || len(answer.Found) != len(ids) || len(answer.Lengths) != lengths ||
+		uint64(len(answer.Values)) != size || answer.Host == "" {
+		return nil, fmt.Errorf("its answer does not fit %d rows of table %q", len(ids), table.Name)
+	}
+	rows := &Rows{Table: table, IDs: ids, Versions: answer.Versions, Found: answer.Found, Hosts: make([]string, len(ids))}
+	for i := range rows.Hosts {
+		rows.Hosts[i] = answer.Host
+	}
+	if table.Dimension != 0 {
+		rows.Values = answer.Values
+		return rows, nil
+	}
+	rest := answer.Values
+	for _, length := range answer.Lengths {
+		rows.layers, rest = append(rows.layers, rest[:length:length]), rest[length:]
+	}
+	return rows, nil
+}
