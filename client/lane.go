@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/leader"
+)
+
+const (
+	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
+	laneSequences = 32
+	laneBytes     = 16 << 20
+)
+
+// part is the rows of a batch that go to one group in one request.
+type part struct {
+	ctx      context.Context
+	rows     *freshetv1.Rows
+	places   []int // where its rows stand in the batch
+	sequence uint64
+	release  func() bool // stops watching ctx
+
+	done    chan struct{} // closed once version or err is set
+	version uint64
+	err     error
+}
+
+func (p *part) finish(version uint64, err error) {
+	if p.release != nil {
+		p.release()
+	}
+	p.rows, p.version, p.err = nil, version, err
+	close(p.done)
+}
+
+func (p *part) wait() (uint64, error) {
+	select {
+	case <-p.done:
+	case <-p.ctx.Done():
+	}
+	select {
+	case <-p.done:
+		return p.version, p.err
+	default:
+		return 0, p.abandoned()
+	}
+}
+
+func (p *part) abandoned() error {
+	return fmt.Errorf("the origin has not acknowledged the rows (`freshet status` may say why): %w", p.ctx.Err())
+}
+
+// lane carries one writer's parts to one group, in order and many at a time.
+type lane struct {
+	group  int
+	writer string
+	epoch  uint64
+
+	mu sync.Mutex
+	// parts are unacknowledged, by rising sequence. The first sent of them are
+	// on the current stream.
+	parts    []*part
+	sent     int
+	sequence uint64 // the last one given out
+	closed   bool
+	changed  chan struct{} // closed and replaced at every change
+}
+
+// push queues a part once there is room, or else finishes it with an error.
+func (l *lane) push(p *part) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case !l.await(p.ctx, func() bool { return l.closed || l.hasRoom() }):
+		p.finish(0, p.abandoned())
+	case l.closed:
+		p.finish(0, errClosed)
+	default:
+		l.sequence++
+		p.sequence = l.sequence
+		p.release = context.AfterFunc(p.ctx, func() { l.change(func() {}) })
+		l.parts = append(l.parts, p)
+		l.announce()
+	}
+}
+
+func (l *lane) hasRoom() bool {
+	bytes := 0
+	for _, p := range l.parts {
+		bytes += len(p.rows.Values)
+	}
+	return len(l.parts) == 0 || bytes < laneBytes && l.sequence-l.parts[0].sequence+1 < laneSequences
+}
+
+// await releases the lock until ready is true. It reports false if ctx ends first.
+func (l *lane) await(ctx context.Context, ready func() bool) bool {
+	for ctx.Err() == nil && !ready() {
+		changed := l.changed
+		l.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		l.mu.Lock()
+	}
+	return ctx.Err() == nil
+}
+
+// change makes an edit, and drops the unsent parts that nobody waits for.
+func (l *lane) change(edit func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	edit()
+	for i := len(l.parts) - 1; i >= l.sent; i-- {
+		if p := l.parts[i]; p.ctx.Err() != nil {
+			l.remove(i, 0, p.abandoned())
+		}
+	}
+	l.announce()
+}
+
+func (l *lane) announce() {
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+func (l *lane) remove(i int, version uint64, err error) {
+	l.parts[i].finish(version, err)
+	l.parts = slices.Delete(l.parts, i, i+1)
+	if i < l.sent {
+		l.sent--
+	}
+}
+
+// run sends parts until ctx ends.
+func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
+	for ctx.Err() == nil {
+		// The part that was refused has the error. The rest go on a new stream.
+		_ = leaders.Do(ctx, l.group, l.stream)
+		l.mu.Lock()
+		l.await(ctx, func() bool { return len(l.parts) > 0 })
+		l.mu.Unlock()
+	}
+	l.change(func() {
+		for l.closed = true; len(l.parts) > 0; {
+			l.remove(0, 0, errClosed)
+		}
+	})
+}
+
+// stream sends all unacknowledged parts, and then new ones, until something fails.
+func (l *lane) stream(ctx context.Context, node freshetv1.PublishServiceClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := node.PublishToGroup(ctx)
+	if err != nil {
+		return err
+	}
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for request := l.next(ctx); request != nil && stream.Send(request) == nil; {
+			request = l.next(ctx)
+		}
+	})
+	for err == nil {
+		var answer *freshetv1.PublishToGroupResponse
+		if answer, err = stream.Recv(); !leader.Passing(err) {
+			err = l.answer(answer.GetVersion(), err)
+		}
+	}
+	cancel()
+	sender.Wait()
+	l.change(func() { l.sent = 0 })
+	return err
+}
+
+// next waits for an unsent part, and returns nil if ctx ends first.
+func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.await(ctx, func() bool { return l.sent < len(l.parts) }) {
+		return nil
+	}
+	p := l.parts[l.sent]
+	request := &freshetv1.PublishToGroupRequest{
+		Group: uint32(l.group),
+		Rows:  p.rows,
+		Stamp: &freshetv1.Stamp{Writer: l.writer, Epoch: l.epoch, Sequence: p.sequence},
+	}
+	if l.sent > 0 {
+		// If a change of leader lost that part, this one must not land and shut it out.
+		request.After = l.parts[l.sent-1].sequence
+	}
+	l.sent++
+	return request
+}
+
+// answer gives the origin's last word to the oldest part on the stream.
+func (l *lane) answer(version uint64, err error) error {
+	l.change(func() {
+		if l.sent > 0 {
+			l.remove(0, version, publishError(err))
+		} else if err == nil {
+			err = errors.New("the origin answered a request that was not sent")
+		}
+	})
+	return err
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/leader"
+)
+
+// Origin reads rows from the origin's leaders. It is for operators and checks:
+// rankers use a [Reader]. It is safe for concurrent use.
+type Origin struct {
+	addresses []string
+	options   []grpc.DialOption
+	leaders   *leader.Finder
+	shape     batch.Shape
+	tables    atomic.Pointer[[]Table]
+}
+
+// PublishedRow is the newest state of a row.
+type PublishedRow struct {
+	Version uint64
+	// Value is nil if the row does not exist at that version.
+	Value []byte
+}
+
+// DialOrigin waits until one of the given origin nodes answers, or ctx ends.
+func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOption) (*Origin, error) {
+	if len(origins) == 0 {
+		return nil, errors.New("origins: give the address of at least one origin node")
+	}
+	o := &Origin{addresses: origins, options: options}
+	description, err := o.describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if description.Role != freshetv1.Role_ROLE_ORIGIN {
+		return nil, fmt.Errorf("origins: %s is not an origin node: use an address from origin.nodes", description.Node)
+	}
+	o.shape = batch.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
+	o.leaders = leader.NewFinder(origins, o.dial)
+	return o, nil
+}
+
+// Close ends all calls and connections.
+func (o *Origin) Close() error {
+	o.leaders.Close()
+	return nil
+}
+
+// Tables returns the cluster's tables, as last heard.
+func (o *Origin) Tables() []Table { return append([]Table(nil), *o.tables.Load()...) }
+
+// Read returns a row for each id. It sees every publish that was acknowledged
+// before the call, and waits through a change of leader until ctx ends.
+func (o *Origin) Read(ctx context.Context, table string, ids []uint64) ([]PublishedRow, error) {
+	found, err := o.table(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := o.leaders.Read(ctx, o.shape, table, found.id(), ids)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", table, err)
+	}
+	rows := make([]PublishedRow, len(ids))
+	for i, value := range answer.Values {
+		if rows[i].Version = answer.Versions[i]; len(value) > 0 {
+			rows[i].Value = value
+		}
+	}
+	return rows, nil
+}
+
+// table asks again about a name that it does not know, since tables can be added.
+func (o *Origin) table(ctx context.Context, name string) (Table, error) {
+	if table, err := findTable(*o.tables.Load(), name); err == nil {
+		return table, nil
+	}
+	if _, err := o.describe(ctx); err != nil {
+		return Table{}, err
+	}
+	return findTable(*o.tables.Load(), name)
+}
+
+// describe returns the first answer of any node, and keeps its tables.
+func (o *Origin) describe(ctx context.Context) (*freshetv1.DescribeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *freshetv1.DescribeResponse, len(o.addresses))
+	failures := make(chan error, len(o.addresses))
+	for _, address := range o.addresses {
+		go func() {
+			if answer, err := o.describeOne(ctx, address); err != nil {
+				failures <- fmt.Errorf("%s: %w", address, err)
+			} else {
+				answers <- answer
+			}
+		}()
+	}
+	var all []error
+	for range o.addresses {
+		select {
+		case answer := <-answers:
+			o.tables.Store(new(tablesOf(answer)))
+			return answer, nil
+		case err := <-failures:
+			all = append(all, err)
+		}
+	}
+	return nil, fmt.Errorf("no origin node answers: %w", errors.Join(append(all, ctx.Err())...))
+}
+
+func (o *Origin) describeOne(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
+	connection, err := o.dial(address)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	for {
+		answer, err := describe(ctx, connection)
+		if !leader.Passing(err) {
+			return answer, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (o *Origin) dial(address string) (*grpc.ClientConn, error) { return dial(address, o.options) }

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/batch"
+)
+
+// ErrFenced says that a newer Publisher has opened the same writer.
+// This one will never publish again.
+var ErrFenced = errors.New("another publisher has taken over this writer: stop this trainer")
+
+var errClosed = errors.New("the publisher is closed")
+
+// Batch is a set of changes to one table, of any size. No id may appear twice.
+type Batch struct {
+	Table string
+	// IDs are the rows to write. For a table of dense layers, at most one.
+	IDs []uint64
+	// Values holds those rows end to end, as [Encode] makes them.
+	Values []byte
+	// Deletes are the rows to delete.
+	Deletes []uint64
+	// Importance is empty, or for each of IDs a hint from 0 (none) upward.
+	Importance []float32
+}
+
+// Publisher is a trainer's connection to the origin. It is safe for concurrent use.
+//
+// It retries through failures and changes of leader, and each batch takes effect
+// at most once. Batches take effect in the order in which they were submitted:
+// one that was given up on may have been published, but never over a later one.
+type Publisher struct {
+	origin *Origin
+	lanes  []*lane // by group
+	stop   context.CancelFunc
+	active sync.WaitGroup
+}
+
+// NewPublisher opens a writer, given the address of one or more origin nodes.
+// Once it returns, earlier publishers of that writer are fenced. So give a
+// trainer the name of the one that it replaces, and trainers that work side by
+// side different names. ctx bounds only the opening.
+func NewPublisher(ctx context.Context, origins []string, writer string, options ...grpc.DialOption) (*Publisher, error) {
+	origin, err := DialOrigin(ctx, origins, options...)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := origin.leaders.OpenWriter(ctx, writer, origin.shape.Groups)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open writer %q: %w", writer, publishError(err)), origin.Close())
+	}
+	life, stop := context.WithCancel(context.Background())
+	p := &Publisher{origin: origin, stop: stop}
+	for group := range origin.shape.Groups {
+		l := &lane{group: group, writer: writer, epoch: epoch, changed: make(chan struct{})}
+		p.lanes = append(p.lanes, l)
+		p.active.Go(func() { l.run(life, origin.leaders) })
+	}
+	return p, nil
+}
+
+// Close gives up on all batches that are still unacknowledged.
+func (p *Publisher) Close() error {
+	p.stop()
+	p.active.Wait()
+	return p.origin.Close()
+}
+
+// Tables returns the cluster's tables, as last heard.
+func (p *Publisher) Tables() []Table { return p.origin.Tables() }
+
+// Publish is [Publisher.Submit] and then [Receipt.Wait].
+func (p *Publisher) Publish(ctx context.Context, b Batch) (versions []uint64, err error) {
+	receipt, err := p.Submit(ctx, b)
+	if err != nil {
+		return make([]uint64, len(b.IDs)+len(b.Deletes)), err
+	}
+	return receipt.Wait()
+}
+
+// Submit checks a batch, copies it and queues it. After an error nothing has
+// been sent. It blocks while the queue is full, which is how an overloaded origin
+// slows a trainer. The batch is retried until it is acknowledged or ctx ends.
+func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
+	table, err := p.origin.table(ctx, b.Table)
+	if err != nil {
+		return nil, err
+	}
+	whole := batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance}
+	if err := whole.Check(); err != nil {
+		return nil, fmt.Errorf("publish to %s: %w", b.Table, err)
+	}
+	receipt := &Receipt{rows: whole.Len()}
+	for _, piece := range whole.Split(p.origin.shape, batch.PartRows(whole.Table)) {
+		queued := &part{ctx: ctx, rows: piece.ToRows(b.Table), places: piece.Rows, done: make(chan struct{})}
+		receipt.parts = append(receipt.parts, queued)
+		p.lanes[piece.Group].push(queued)
+	}
+	return receipt, nil
+}
+
+// Receipt stands for a submitted batch.
+type Receipt struct {
+	rows  int
+	parts []*part
+}
+
+// Wait returns a version for each of the batch's IDs and then each of its
+// Deletes. A row with a version is on the disks of two origin nodes. After an
+// error some versions are zero, and those rows may or may not be published.
+func (r *Receipt) Wait() (versions []uint64, err error) {
+	versions = make([]uint64, r.rows)
+	for _, part := range r.parts {
+		version, failure := part.wait()
+		err = cmp.Or(err, failure)
+		for _, place := range part.places {
+			versions[place] = version
+		}
+	}
+	return versions, err
+}
+
+func publishError(err error) error {
+	if status.Code(err) == codes.FailedPrecondition {
+		return fmt.Errorf("%w (%s)", ErrFenced, status.Convert(err).Message())
+	}
+	return err
+}

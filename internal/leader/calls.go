@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// Publish sends one request to its group's leader, and returns its version.
+func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (version uint64, err error) {
+	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader freshetv1.PublishServiceClient) error {
+		stream, err := leader.PublishToGroup(ctx)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
+			return err
+		}
+		answer, err := stream.Recv()
+		version = answer.GetVersion()
+		return err
+	})
+	return version, err
+}
+
+// OpenWriter moves a writer to a new epoch in every group. The epoch is a
+// version of group 0, so no two callers get the same one.
+func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
+	epoch, err = f.Publish(ctx, &freshetv1.PublishToGroupRequest{Stamp: &freshetv1.Stamp{Writer: writer}})
+	if err != nil {
+		return 0, err
+	}
+	stamp := &freshetv1.Stamp{Writer: writer, Epoch: epoch}
+	calls, ctx := errgroup.WithContext(ctx)
+	for group := 1; group < groups; group++ {
+		calls.Go(func() error {
+			_, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(group), Stamp: stamp})
+			return err
+		})
+	}
+	return epoch, calls.Wait()
+}
+
+// Read returns rows of the named table from their leaders.
+func (f *Finder) Read(ctx context.Context, shape batch.Shape, name string, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
+	whole := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(2 * shape.Groups)
+	for _, part := range (batch.Batch{Table: table, Deletes: ids}).Split(shape, batch.PartRows(table)) {
+		request := &freshetv1.ReadRequest{Table: name, Ids: part.Deletes, LocalOnly: true}
+		calls.Go(func() error {
+			return f.Do(ctx, part.Group, func(ctx context.Context, leader freshetv1.PublishServiceClient) error {
+				answer, err := leader.Read(ctx, request)
+				if err != nil {
+					return err
+				}
+				if len(answer.Versions) != len(part.Rows) || len(answer.Values) != len(part.Rows) {
+					return fmt.Errorf("group %d answered %d of %d ids", part.Group, len(answer.Versions), len(part.Rows))
+				}
+				for i, at := range part.Rows {
+					whole.Versions[at], whole.Values[at] = answer.Versions[i], answer.Values[i]
+				}
+				return nil
+			})
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return whole, nil
+}

@@ -1,0 +1,186 @@
+// Package leader gets calls to the origin node that leads a group.
+//
+// A timeout cannot tell a paused leader from a busy one. So a Finder watches
+// every node, and gives up on a call the moment another node claims a higher term.
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+const (
+	// silence is how long a node may say nothing before it is dialled afresh.
+	// After a cut, TCP can take far longer than that to try again.
+	silence     = 4 * time.Second
+	redialPause = 100 * time.Millisecond
+	retryPause  = 25 * time.Millisecond
+)
+
+var errNoLeader = errors.New("no origin node leads it: `freshet status` says why")
+
+// Finder follows which node leads each group. It is safe for concurrent use.
+type Finder struct {
+	dial     func(address string) (*grpc.ClientConn, error)
+	ctx      context.Context
+	stop     context.CancelFunc
+	watchers sync.WaitGroup
+
+	mu     sync.Mutex
+	nodes  map[string]*claims // by address; nil while a node is out of reach
+	reigns map[int]*reign     // by group
+}
+
+// claims is a node's last word on one connection.
+type claims struct {
+	client freshetv1.PublishServiceClient
+	terms  map[uint32]uint64
+}
+
+// reign is a time during which a group has one leader, or none.
+type reign struct {
+	client freshetv1.PublishServiceClient // nil for none
+	ctx    context.Context
+	end    context.CancelFunc
+}
+
+// NewFinder starts to watch the given origin nodes, and any that they name.
+func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
+	f := &Finder{dial: dial, nodes: map[string]*claims{}, reigns: map[int]*reign{}}
+	f.ctx, f.stop = context.WithCancel(context.Background())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.watchAll(addresses)
+	return f
+}
+
+// Close ends all calls and connections.
+func (f *Finder) Close() {
+	f.stop()
+	f.watchers.Wait()
+}
+
+// Do makes a call to a group's leader, again and again, until it succeeds,
+// fails for good, or ctx ends. The call must be safe to repeat.
+func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, freshetv1.PublishServiceClient) error) error {
+	for {
+		reign := f.current(group)
+		err := errNoLeader
+		var pause <-chan time.Time
+		if reign.client != nil {
+			attempt, cancel := context.WithCancel(ctx)
+			release := context.AfterFunc(reign.ctx, cancel)
+			err = call(attempt, reign.client)
+			release()
+			cancel()
+			if !Passing(err) {
+				return err
+			}
+			pause = time.After(retryPause)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("group %d: %w (%v)", group, ctx.Err(), err)
+		case <-reign.ctx.Done():
+		case <-pause:
+		}
+		if f.ctx.Err() != nil {
+			return fmt.Errorf("group %d: the connections were closed: %w", group, f.ctx.Err())
+		}
+	}
+}
+
+// Passing reports whether a call that failed with err may succeed if repeated.
+func Passing(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.ResourceExhausted, codes.Aborted, codes.Canceled, codes.DeadlineExceeded:
+		return true
+	}
+	return false
+}
+
+func (f *Finder) current(group int) *reign {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.reigns[group] == nil {
+		r := &reign{client: f.highestClaim(group)}
+		r.ctx, r.end = context.WithCancel(f.ctx)
+		f.reigns[group] = r
+	}
+	return f.reigns[group]
+}
+
+func (f *Finder) highestClaim(group int) (client freshetv1.PublishServiceClient) {
+	var highest uint64
+	for _, node := range f.nodes {
+		if node != nil && node.terms[uint32(group)] > highest {
+			client, highest = node.client, node.terms[uint32(group)]
+		}
+	}
+	return client
+}
+
+func (f *Finder) watchAll(addresses []string) {
+	for _, address := range addresses {
+		if _, watched := f.nodes[address]; watched {
+			continue
+		}
+		f.nodes[address] = nil
+		f.watchers.Go(func() {
+			for f.ctx.Err() == nil {
+				f.watch(address)
+				select {
+				case <-f.ctx.Done():
+				case <-time.After(redialPause):
+				}
+			}
+		})
+	}
+}
+
+// watch follows one node for as long as one connection lasts. Why it ended is
+// of no use: the node then claims nothing, and callers wait for one that does.
+func (f *Finder) watch(address string) {
+	connection, err := f.dial(address)
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	defer f.record(address, nil, nil)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	silent := time.AfterFunc(silence, cancel)
+	defer silent.Stop()
+
+	client := freshetv1.NewPublishServiceClient(connection)
+	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})
+	for err == nil {
+		var news *freshetv1.WatchLeadersResponse
+		if news, err = stream.Recv(); err == nil {
+			silent.Reset(silence)
+			f.record(address, &claims{client, news.Terms}, news.Origins)
+		}
+	}
+}
+
+func (f *Finder) record(address string, node *claims, origins []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.nodes[address] = node
+	f.watchAll(origins)
+	for group, reign := range f.reigns {
+		if f.highestClaim(group) != reign.client {
+			reign.end()
+			delete(f.reigns, group)
+		}
+	}
+}
