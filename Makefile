@@ -1,6 +1,11 @@
-# Needs only Go. The other tools are pinned in tools/go.mod and built into bin/.
+# Needs Go, and a C compiler for the race detector. The other tools are pinned
+# in tools/go.mod and built into bin/.
+
+GENERATED = $(shell find . -name '*.pb.go' | sort)
+PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 .PHONY: help build test verify generate format
+.PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-10s %s\n", $$1, $$2}' Makefile
@@ -8,8 +13,43 @@ help: ## List the targets
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
+test: ## Run every test, with the race detector
+	go test -race -timeout 30m ./...
+
+verify: verify-format verify-lint verify-modules verify-generated verify-platforms ## Check format, lint, modules, generated code and other platforms
+
 generate: bin/.tools ## Regenerate Go code from the .proto files
 	bin/buf generate
+
+format: bin/.tools ## Format Go and .proto files
+	gofmt -w .
+	bin/buf format --write
+
+verify-format: bin/.tools
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run 'make format' for: $$unformatted"; exit 1; }
+	bin/buf format --diff --exit-code
+
+verify-lint: bin/.tools
+	go vet ./...
+	bin/staticcheck ./...
+	bin/buf lint
+
+verify-modules:
+	go mod tidy -diff
+	go -C tools mod tidy -diff
+
+verify-generated: bin/.tools
+	rm -rf out/generated
+	bin/buf generate --output out/generated
+	@for file in $$( (cd out/generated && find . -type f; echo $(GENERATED) | tr ' ' '\n') | sort -u); do \
+		cmp $$file out/generated/$$file || { echo "run 'make generate'"; exit 1; }; \
+	done
+	rm -rf out/generated
+
+verify-platforms:
+	for platform in $(PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./... || exit 1; \
+	done
 
 bin/.tools: tools/go.mod tools/go.sum
 	GOBIN=$(CURDIR)/bin go -C tools install tool

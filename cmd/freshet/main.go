@@ -1,0 +1,57 @@
+// Freshet keeps serving hosts in distant regions close to a model that is
+// being trained, within a fixed budget of bandwidth. This one command runs
+// every kind of node, and the tools that look at them.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commandLine struct {
+	Demo demoCommand `cmd:"" help:"Run a whole cluster on this machine, and watch it."`
+
+	Get    getCommand    `cmd:"" group:"Tools:" help:"Look up rows."`
+	Status statusCommand `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
+	Verify verifyCommand `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
+	Check  checkCommand  `cmd:"" group:"Tools:" help:"Check a configuration file."`
+
+	DemoTrainer demoTrainerCommand `cmd:"" hidden:""`
+	DemoReader  demoReaderCommand  `cmd:"" hidden:""`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
+
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(&commandLine{},
+		kong.Name("freshet"),
+		kong.Description("Freshet keeps serving hosts in distant regions close to a model in training, within a fixed budget of bandwidth."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}
+
+// logFlags are shared by the commands that run a node.
+type logFlags struct {
+	LogFormat string     `enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
+	LogLevel  slog.Level `default:"info" help:"The least that is logged: debug, info, warn or error."`
+}
+
+func (f logFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/status"
+)
+
+// patience is how long a tool waits for an answer that should come at once.
+const patience = 15 * time.Second
+
+type statusCommand struct {
+	Config string   `required:"" xor:"where" placeholder:"FILE" help:"Ask the origin nodes in this configuration."`
+	Origin []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this origin node."`
+	JSON   bool     `help:"Print the StatusResponse of the gRPC API, as JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	origins := c.Origin
+	if c.Config != "" {
+		cluster, err := config.Load(c.Config)
+		if err != nil {
+			return err
+		}
+		origins = config.Addresses(cluster.Origin.Nodes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := client.Status(ctx, origins)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		status.Print(os.Stdout, response)
+		return nil
+	}
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
+	if err != nil {
+		return err
+	}
+	// Protojson varies its spacing on purpose. Indenting it again makes the output stable.
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(json.RawMessage(text))
+}

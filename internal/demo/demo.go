@@ -1,0 +1,178 @@
+// Package demo shows Freshet at work on one machine: a cluster of real
+// processes, a trainer that outruns every budget, and readers that measure
+// how stale their answers are.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+// regions differ only in their budgets, all of which are below the trainer's 3.8 Mbit/s.
+var regions = []struct {
+	name   string
+	budget config.Rate
+}{{"america", 2e6}, {"asia", 1.2e6}, {"europe", 800e3}}
+
+const (
+	// loadBudget is in force for the first load only, so that it takes no time.
+	loadBudget    config.Rate = 1e9
+	setUpPatience             = 2 * time.Minute
+)
+
+var settings = fmt.Sprintf(`cluster: demo
+partitions: 6
+groups: 3
+staleness: {target: 60s, bound: 90s}
+tables:
+  - {name: %s, format: fp16, dimension: %d}`, table, dimension)
+
+// Options say how to run the demo.
+type Options struct {
+	Binary   string        // the freshet command
+	Duration time.Duration // of training; zero to run until the context ends
+	Output   io.Writer
+	Terminal bool // redraw the view in place
+}
+
+type demo struct {
+	Options
+	cluster *local.Cluster
+	start   time.Time
+	trainer *meter
+	readers map[string]*meter // by region
+}
+
+// Run runs the demo, prints a summary and removes all that it made. It fails
+// if a process stops by itself, or if it ran its full duration and some region
+// saw none of the trainer's rows.
+func Run(ctx context.Context, options Options) error {
+	folder, err := os.MkdirTemp("", "freshet-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(folder)
+
+	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Settings: settings}
+	for _, region := range regions {
+		plan.Regions = append(plan.Regions, region.name)
+	}
+	cluster, err := local.Start(plan)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	d := &demo{Options: options, cluster: cluster, trainer: &meter{}, readers: map[string]*meter{}}
+	fmt.Fprintf(d.Output, "Started %d origin nodes, and %d regions of 2 relays and %d hosts each, in %s\n",
+		plan.Origins, len(regions), plan.Shards*plan.Copies, folder)
+
+	if err := d.setUp(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := d.watch(ctx); err != nil {
+		return err
+	}
+	d.printSummary()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return d.checkFlow()
+}
+
+func (d *demo) setUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, setUpPatience)
+	defer cancel()
+	if err := d.cluster.AwaitReady(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(d.Output, "Loading a model of %d rows, then lowering the budgets\n", rowCount)
+	if err := d.load(ctx); err != nil {
+		return err
+	}
+	for _, region := range regions {
+		if err := d.cluster.SetBudget(ctx, region.name, region.budget); err != nil {
+			return err
+		}
+	}
+	d.start = time.Now()
+	err := d.runClient("trainer", d.trainer, "demo-trainer", d.cluster.Origins)
+	for _, region := range regions {
+		d.readers[region.name] = &meter{}
+		err = errors.Join(err, d.runClient(region.name+"-reader", d.readers[region.name], "demo-reader", d.cluster.Relays[region.name]))
+	}
+	return err
+}
+
+func (d *demo) load(ctx context.Context) error {
+	origins := local.Addresses(d.cluster.Origins)
+	publisher, err := client.NewPublisher(ctx, origins, writer)
+	if err != nil {
+		return err
+	}
+	defer publisher.Close()
+	if _, err := publisher.Publish(ctx, newModel().step(0)); err != nil {
+		return err
+	}
+	return d.cluster.Await(ctx, func() error {
+		status, err := client.Status(ctx, origins)
+		for _, region := range status.GetRegions() {
+			if region.Rows < rowCount {
+				return fmt.Errorf("%s holds %d of %d rows", region.Name, region.Rows, rowCount)
+			}
+		}
+		return err
+	})
+}
+
+func (d *demo) runClient(name string, output *meter, command string, nodes []*local.Process) error {
+	_, err := d.cluster.Run(name, output, command,
+		"--nodes", strings.Join(local.Addresses(nodes), ","), "--start", d.start.Format(time.RFC3339Nano))
+	return err
+}
+
+// watch shows the view until the duration is over or ctx ends.
+func (d *demo) watch(ctx context.Context) error {
+	var over <-chan time.Time
+	if d.Duration > 0 {
+		over = time.After(d.Duration)
+	}
+	every := 5 * time.Second
+	if d.Terminal {
+		every = time.Second
+	}
+	redraw := time.NewTicker(every)
+	defer redraw.Stop()
+	for d.cluster.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-over:
+			return d.cluster.Err()
+		case <-redraw.C:
+			if err := d.printView(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return d.cluster.Err()
+}
+
+func (d *demo) checkFlow() error {
+	for _, region := range regions {
+		if _, total := d.readers[region.name].read(); total.Trained == 0 {
+			return fmt.Errorf("no rows flowed from the trainer to the readers in %s", region.name)
+		}
+	}
+	return nil
+}

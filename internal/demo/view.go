@@ -1,0 +1,127 @@
+package demo
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/status"
+)
+
+const clearScreen = "\x1b[H\x1b[2J"
+
+// meter adds up the tallies that a process prints. It is safe for concurrent use.
+type meter struct {
+	mutex         sync.Mutex
+	partial       []byte // an unfinished line
+	latest, total tally
+}
+
+func (m *meter) Write(text []byte) (int, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.partial = append(m.partial, text...)
+	for {
+		line, rest, whole := bytes.Cut(m.partial, []byte("\n"))
+		if !whole {
+			return len(text), nil
+		}
+		m.partial = rest
+		if err := json.Unmarshal(line, &m.latest); err != nil {
+			return 0, err
+		}
+		m.total.add(m.latest)
+	}
+}
+
+func (m *meter) read() (latest, total tally) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.latest, m.total
+}
+
+func (d *demo) printView(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	cluster, err := client.Status(ctx, local.Addresses(d.cluster.Origins))
+
+	var view strings.Builder
+	if d.Terminal {
+		view.WriteString(clearScreen)
+	}
+	trained, _ := d.trainer.read()
+	fmt.Fprintf(&view, "\nAfter %s: the trainer publishes %s rows a second, which is %.1f Mbit/s.\n\n",
+		time.Since(d.start).Round(time.Second), humanize.Comma(int64(trained.Rows)), float64(trained.Rows*rowBytes*8)/1e6)
+	if err != nil {
+		fmt.Fprintln(&view, err)
+	} else {
+		d.printRegions(&view, cluster)
+		status.PrintWarnings(&view, cluster.Warnings)
+	}
+	if d.Terminal {
+		fmt.Fprintf(&view, hints, d.cluster.ConfigPath, table, d.cluster.Relays[regions[0].name][0].Address)
+	}
+	_, err = io.WriteString(d.Output, view.String())
+	return err
+}
+
+const hints = `
+Staleness is what readers measure, over the rows that they look up. Often-read rows go
+first, and every row has a deadline: the frontier's age stays under the 60 s target.
+
+In another terminal:
+  go run ./cmd/freshet status --config %[1]s
+  go run ./cmd/freshet get %[2]s 7 --relay %[3]s
+  or edit a budget in %[1]s
+
+Ctrl-C stops everything and cleans up.
+`
+
+func (d *demo) printRegions(view io.Writer, cluster *freshetv1.StatusResponse) {
+	columns := tabwriter.NewWriter(view, 0, 0, 2, ' ', 0)
+	defer columns.Flush()
+	fmt.Fprintln(columns, "REGION\tREADY\tSTALENESS\tFRONTIER\tBACKLOG\tBUDGET\tUSE")
+	for _, region := range cluster.Regions {
+		read, _ := d.readers[region.Name].read()
+		fmt.Fprintf(columns, "%s\t%d/%d\t%.1fs\t%s\t%s", region.Name, region.HostsReady, region.Hosts,
+			read.meanStaleness().Seconds(), status.Age(region.FrontierAge), humanize.Comma(int64(region.BacklogRows)))
+		for _, link := range cluster.Links {
+			if link.From == local.OriginSite && link.To == region.Name {
+				fmt.Fprintf(columns, "\t%s\t%s", config.Rate(link.BudgetBitsPerSecond), bar(link.UsedBitsPerSecond/link.BudgetBitsPerSecond))
+			}
+		}
+		fmt.Fprintln(columns)
+	}
+}
+
+func bar(share float64) string {
+	const width = 16
+	filled := min(max(int(share*width+0.5), 0), width)
+	return fmt.Sprintf("%s%s %3.0f%%", strings.Repeat("█", filled), strings.Repeat("░", width-filled), 100*share)
+}
+
+func (d *demo) printSummary() {
+	_, trained := d.trainer.read()
+	fmt.Fprintf(d.Output, "\nSummary: the trainer published %s rows in %s.\n\n",
+		humanize.Comma(int64(trained.Rows)), time.Since(d.start).Round(time.Second))
+	columns := tabwriter.NewWriter(d.Output, 0, 0, 2, ' ', 0)
+	defer columns.Flush()
+	fmt.Fprintln(columns, "REGION\tROWS READ\tREFUSED\tMEAN STALENESS\tWORST")
+	for _, region := range regions {
+		_, read := d.readers[region.name].read()
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%.1fs\t%.1fs\n", region.name, humanize.Comma(int64(read.Rows)),
+			humanize.Comma(int64(read.Refused)), read.meanStaleness().Seconds(), read.Stalest.Seconds())
+	}
+}

@@ -1,0 +1,86 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+)
+
+// Process is one program of a cluster. It can be killed and started again,
+// with the same arguments. It is not safe for concurrent use.
+type Process struct {
+	Name    string
+	Address string // where it listens, if it does
+	Region  string // of a relay or a host
+	Data    string // its data folder, if it has one
+
+	binary    string
+	arguments []string
+	logPath   string
+	output    io.Writer // standard output; nil for none
+
+	command *exec.Cmd     // nil unless it is meant to be running
+	exited  chan struct{} // closed once command has been waited for
+}
+
+// Start runs the process, which must not be running.
+func (p *Process) Start() error {
+	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(p.binary, p.arguments...)
+	command.Dir = filepath.Dir(p.logPath)
+	command.Stdout, command.Stderr = p.output, log
+	command.SysProcAttr = childAttributes()
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	exited := make(chan struct{})
+	p.command, p.exited = command, exited
+	go func() {
+		defer close(exited)
+		_ = command.Wait() // Err reads the outcome from ProcessState
+	}()
+	return nil
+}
+
+// Signal sends a signal to the process, which must have been started.
+func (p *Process) Signal(signal syscall.Signal) error { return p.command.Process.Signal(signal) }
+
+// Kill ends the process as a crash would, and waits until it is gone.
+func (p *Process) Kill() {
+	if p.command != nil {
+		_ = p.Signal(syscall.SIGKILL) // fails only if it has already exited
+		<-p.exited
+		p.command = nil
+	}
+}
+
+// Err returns an error, with the end of the log, if the process exited without being killed.
+func (p *Process) Err() error {
+	if p.command == nil {
+		return nil
+	}
+	select {
+	case <-p.exited:
+		return fmt.Errorf("%s stopped by itself (%s). Its log ends:\n%s", p.Name, p.command.ProcessState, p.Log(40))
+	default:
+		return nil
+	}
+}
+
+// Log returns the last lines that the process has written to standard error.
+func (p *Process) Log(lines int) string {
+	text, err := os.ReadFile(p.logPath)
+	if err != nil {
+		return err.Error()
+	}
+	all := bytes.SplitAfter(text, []byte("\n"))
+	return string(bytes.Join(all[max(0, len(all)-lines-1):], nil))
+}
