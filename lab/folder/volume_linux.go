@@ -1,0 +1,62 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewFillable makes a folder on a tmpfs of its own, so that it can be filled.
+// The tmpfs is attached nowhere: it is reached through this process's descriptor,
+// and goes away with it. An fsync there costs nothing, so use it only where needed.
+func NewFillable() (*Folder, error) {
+	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("a full disk needs a tmpfs, and so root: %w", err)
+	}
+	defer unix.Close(context)
+	if err := unix.FsconfigCreate(context); err != nil {
+		return nil, fmt.Errorf("make a tmpfs: %w", err)
+	}
+	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("mount a tmpfs: %w", err)
+	}
+	root := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), mount)
+	folder, err := New(filepath.Join(root, "data"))
+	folder.volume = os.NewFile(uintptr(mount), root)
+	return folder, err
+}
+
+// Fill shrinks the folder's volume to what it holds, so that the next write fails.
+func (f *Folder) Fill() (undo func() error, err error) {
+	if f.volume == nil {
+		return nil, errors.New("only a folder with a volume of its own can be filled")
+	}
+	var space unix.Statfs_t
+	for range 1000 { // the kernel refuses if the server has written more meanwhile
+		if err = unix.Statfs(f.Path, &space); err != nil {
+			return nil, err
+		}
+		if err = f.resize(max(space.Blocks-space.Bfree, 1)); err == nil {
+			return func() error { return f.resize(space.Blocks) }, nil
+		}
+	}
+	return nil, fmt.Errorf("shrink a tmpfs: %w", err)
+}
+
+func (f *Folder) resize(blocks uint64) error {
+	context, err := unix.Fspick(int(f.volume.Fd()), "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(context)
+	if err := unix.FsconfigSetString(context, "nr_blocks", strconv.FormatUint(blocks, 10)); err != nil {
+		return err
+	}
+	return unix.FsconfigReconfigure(context)
+}
