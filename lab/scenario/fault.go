@@ -1,0 +1,123 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Kind is what a fault does.
+type Kind string
+
+// The faults of nodes. One that takes a node down starts it again at its end.
+const (
+	Kill      Kind = "kill"
+	Stop      Kind = "stop"       // by SIGTERM
+	CrashLoop Kind = "crash-loop" // kill and start, again and again
+	Pause     Kind = "pause"
+	Isolate   Kind = "isolate" // from every other node; clients still reach it
+	Unplug    Kind = "unplug"  // from clients too
+	Slow      Kind = "slow"    // delay and duplicate what it sends within its site
+	Clock     Kind = "clock"   // move its wall clock, and at the end move it back
+	FullDisk  Kind = "full-disk"
+	EmptyDisk Kind = "empty-disk" // this and the next three kill it first
+	OldDisk   Kind = "old-disk"
+	FlipBits  Kind = "flip-bits"
+	Truncate  Kind = "truncate"
+)
+
+// The faults of links.
+const (
+	Cut    Kind = "cut"
+	Loss   Kind = "loss"
+	Budget Kind = "budget"
+)
+
+var (
+	diskKinds = []Kind{EmptyDisk, OldDisk, FlipBits, Truncate}
+	nodeKinds = append([]Kind{Kill, Stop, CrashLoop, Pause, Isolate, Unplug, Slow, Clock, FullDisk}, diskKinds...)
+	linkKinds = []Kind{Cut, Loss, Budget}
+)
+
+// Destroys reports whether the fault loses data that a node had stored.
+func (k Kind) Destroys() bool { return slices.Contains(diskKinds, k) }
+
+// Leader stands for the origin node that leads the most groups when a fault begins.
+const Leader = "leader"
+
+// Fault is one thing that goes wrong, for a while.
+type Fault struct {
+	At    Span // from the end of the warm-up
+	Do    Kind
+	Nodes Patterns
+	Links Patterns
+	For   Span
+
+	Age    Span          // old-disk: how old
+	By     time.Duration // clock: how far; slow: how late, in real time
+	Chance float64       // loss: of a drop; slow: of a duplicate
+	Scale  float64       // budget: a factor on the run's budget
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("%s %s", f.Do, strings.Join(slices.Concat(f.Nodes, f.Links), ", "))
+	switch f.Do {
+	case OldDisk:
+		text += fmt.Sprintf(" (%s old)", f.Age)
+	case Clock, Slow:
+		text += fmt.Sprintf(" by %s", f.By)
+	case Loss:
+		text += fmt.Sprintf(" of %.0f%%", 100*f.Chance)
+	case Budget:
+		text += fmt.Sprintf(" to %.2f times", f.Scale)
+	}
+	return text
+}
+
+// check refuses a fault that would do nothing, since a run would then pass for nothing.
+func (f Fault) check(s Setting) error {
+	var names []string
+	patterns := f.Nodes
+	switch {
+	case slices.Contains(linkKinds, f.Do):
+		patterns = f.Links
+		for _, link := range s.Links() {
+			names = append(names, link.String())
+		}
+	case slices.Contains(nodeKinds, f.Do) && s.System == Freshet:
+		for _, node := range s.Nodes() {
+			names = append(names, node.Name)
+		}
+	default:
+		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, nodeKinds)
+	}
+	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
+		return fmt.Errorf("name links for %v, and nodes for the other faults", linkKinds)
+	}
+	for _, pattern := range patterns {
+		if pattern != Leader && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
+			return fmt.Errorf("%q matches none of %s", pattern, strings.Join(names, ", "))
+		}
+	}
+	return f.checkAmounts(s)
+}
+
+func (f Fault) checkAmounts(s Setting) error {
+	switch {
+	case f.At.Model(s)+f.For.Model(s) >= s.Measure.Model(s):
+		return errors.New("it would not end before the run does: measure for longer")
+	case f.For.Length == 0 && f.Do != Kill && f.Do != Stop && !f.Do.Destroys():
+		return errors.New("for: say how long it lasts")
+	case f.Do == OldDisk && (f.Age.Length == 0 || f.Age.Model(s) > s.WarmUp.Model(s)+f.At.Model(s)):
+		return errors.New("age: the disk must date from within the run")
+	case (f.Do == Clock || f.Do == Slow) && f.By == 0:
+		return errors.New("by: say how much")
+	case f.Do == Loss && f.Chance <= 0:
+		return errors.New("chance: say how much is lost, such as 0.1")
+	case f.Do == Budget && f.Scale <= 0:
+		return errors.New("scale: give a factor, such as 0.5")
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+// Package scenario reads the files that say what a run of the lab does: its
+// setting, its faults on a timeline, and what must come of them.
+// docs/lab.md describes the format.
+package scenario
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+//go:embed scenarios/*.yaml
+var shipped embed.FS
+
+// Scenario is one experiment.
+type Scenario struct {
+	Name    string `yaml:"-"`
+	About   string
+	Setting `yaml:",inline"`
+	Faults  []Fault
+	// Chaos, if set, is the mean time between further faults, drawn from the seed.
+	Chaos Span
+	// Concerned matches the hosts that the faults may take out of service.
+	Concerned Patterns
+	// Expect holds what must be true. A run that misses one of them fails.
+	Expect []Expectation
+	// Targets holds goals for performance. A miss is reported, and is no failure.
+	Targets []Expectation
+}
+
+// Names lists the scenarios that ship with the lab.
+func Names() []string {
+	names, _ := fs.Glob(shipped, "scenarios/*.yaml")
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(filepath.Base(name), ".yaml")
+	}
+	return names
+}
+
+// Load reads a scenario that ships with the lab, or else the file of that path.
+func Load(name string) (*Scenario, error) {
+	text, err := shipped.ReadFile("scenarios/" + name + ".yaml")
+	if err != nil {
+		if text, err = os.ReadFile(name); err != nil {
+			return nil, fmt.Errorf("no scenario %q: give a file's path, or one of %s", name, strings.Join(Names(), ", "))
+		}
+	}
+	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(name), ".yaml"), Setting: defaults}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(s); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", name, err)
+	}
+	return s, nil
+}
+
+// Timeline checks the scenario, and returns its faults with those that chaos draws.
+// Call it once flags have had their say in the setting.
+func (s *Scenario) Timeline() ([]Fault, error) {
+	if err := s.Setting.check(); err != nil {
+		return nil, err
+	}
+	faults := append(s.Faults[:len(s.Faults):len(s.Faults)], s.drawChaos()...)
+	var err error
+	for i, fault := range faults {
+		if problem := fault.check(s.Setting); problem != nil {
+			err = errors.Join(err, fmt.Errorf("fault %d (%s): %w", i+1, fault.Do, problem))
+		}
+	}
+	for _, expectation := range append(s.Expect[:len(s.Expect):len(s.Expect)], s.Targets...) {
+		err = errors.Join(err, expectation.check())
+	}
+	return faults, err
+}

@@ -1,0 +1,157 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Setting is the model, the cluster and the network of a run. Flags override it.
+type Setting struct {
+	Workload string  `json:"workload"`
+	Size     Size    `json:"size_bytes"`
+	Speed    float64 `json:"speed"` // model seconds in a real second
+	Seed     uint64  `json:"seed"`
+	WarmUp   Span    `json:"warm_up" yaml:"warm_up"`
+	Measure  Span    `json:"measure"`
+
+	System  string `json:"system"`
+	Policy  string `json:"policy"`
+	Coding  string `json:"coding"`
+	NoBound bool   `json:"no_bound" yaml:"no_bound"`
+
+	Topology    string        `json:"topology"`
+	BudgetScale float64       `json:"budget_scale" yaml:"budget_scale"`
+	Shaper      float64       `json:"shaper"` // the shaper's rate, in budgets
+	RoundTrip   time.Duration `json:"rtt_ns" yaml:"rtt"`
+	Loss        float64       `json:"loss"`
+
+	Origins int `json:"origins"`
+	Regions int `json:"regions"`
+	Relays  int `json:"relays"` // in each region
+	Shards  int `json:"shards"`
+	// Copies says how many hosts hold each shard, for the regions where that is not two.
+	Copies map[string]int `json:"copies,omitempty"`
+}
+
+// The systems that the lab can measure, and the ways in which it can link sites.
+const (
+	Freshet = "freshet"
+	Redis   = "redis"
+
+	Direct       = "direct"
+	Mesh         = "mesh"
+	SharedEgress = "shared-egress"
+)
+
+// Target and Bound are the staleness that Freshet aims for and promises, in model time.
+const (
+	Target = 10 * time.Minute
+	Bound  = 15 * time.Minute
+)
+
+var defaults = Setting{
+	Workload: "reference", Size: 512e6, Speed: 10, Seed: 1,
+	WarmUp: Span{Length: 30 * time.Minute}, Measure: Span{Length: 30 * time.Minute},
+	System: Freshet, Policy: "priority", Coding: "delta",
+	Topology: Direct, BudgetScale: 1, Shaper: 2,
+	Origins: 3, Regions: 4, Relays: 2, Shards: 2,
+}
+
+// Budget returns each link's budget in bits a real second: 2.5% of the model a minute.
+func (s Setting) Budget() float64 { return 8 * 0.025 * float64(s.Size) / 60 * s.Speed * s.BudgetScale }
+
+// Real converts model time to real time.
+func (s Setting) Real(model time.Duration) time.Duration {
+	return time.Duration(float64(model) / s.Speed)
+}
+
+// Model converts real time to model time.
+func (s Setting) Model(real time.Duration) time.Duration {
+	return time.Duration(float64(real) * s.Speed)
+}
+
+// Length returns how long the trainer runs, in model time.
+func (s Setting) Length() time.Duration { return s.WarmUp.Model(s) + s.Measure.Model(s) }
+
+func (s Setting) check() error {
+	require := func(holds bool, text string) error {
+		if holds {
+			return nil
+		}
+		return fmt.Errorf("the setting is out of range: %s", text)
+	}
+	return cmp.Or(
+		oneOf("system", s.System, Freshet, Redis),
+		oneOf("topology", s.Topology, Direct, Mesh, SharedEgress),
+		require(s.Size > 0 && s.Speed > 0 && s.BudgetScale > 0 && s.Measure.Length > 0, "size, speed, budget scale and measure must be above 0"),
+		require(s.Shaper >= 1, "shaper must be at least 1"),
+		require(s.Loss >= 0 && s.Loss < 1, "loss is a chance, such as 0.02"),
+		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),
+		require(s.Origins >= 3 && s.Relays >= 2 && s.Shards >= 1, "there must be at least 3 origins, 2 relays and 1 shard"),
+		require(s.System != Redis || s.Topology == Direct, "Redis runs only on direct links"))
+}
+
+func oneOf(field, value string, choices ...string) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s %q is unknown: use one of %s", field, value, strings.Join(choices, ", "))
+}
+
+// Size is a number of bytes, written like 512MB.
+type Size int64
+
+// UnmarshalText reads a size.
+func (s *Size) UnmarshalText(text []byte) error {
+	count, err := humanize.ParseBytes(string(text))
+	if err != nil {
+		return fmt.Errorf("%q is not a size: write it like 512MB or 20GB", text)
+	}
+	*s = Size(count)
+	return nil
+}
+
+func (s Size) String() string { return humanize.Bytes(uint64(s)) }
+
+// Span is a length of model time, written like "30m". Written like "20s real" it
+// is the same at every speed, as timeouts and the budget's window are.
+type Span struct {
+	Length time.Duration
+	IsReal bool
+}
+
+// Model returns the span in model time.
+func (s Span) Model(setting Setting) time.Duration {
+	if s.IsReal {
+		return setting.Model(s.Length)
+	}
+	return s.Length
+}
+
+// Real returns the span in real time.
+func (s Span) Real(setting Setting) time.Duration { return setting.Real(s.Model(setting)) }
+
+// UnmarshalText reads a span.
+func (s *Span) UnmarshalText(text []byte) (err error) {
+	length, isReal := strings.CutSuffix(string(text), " real")
+	s.IsReal = isReal
+	if s.Length, err = time.ParseDuration(length); err != nil || s.Length < 0 {
+		return fmt.Errorf(`%q is not a length of time: write it like "30m" or "20s real"`, text)
+	}
+	return nil
+}
+
+// MarshalText writes a span as UnmarshalText reads it.
+func (s Span) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+func (s Span) String() string {
+	if s.IsReal {
+		return s.Length.String() + " real"
+	}
+	return s.Length.String()
+}
