@@ -1,0 +1,150 @@
+// Package cluster runs a Freshet cluster as real processes on the lab's network.
+// It knows Freshet as an operator does: by its command line, its configuration
+// file and its status.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/larkfeed/freshet/lab/binary"
+	"github.com/larkfeed/freshet/lab/folder"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/process"
+	"github.com/larkfeed/freshet/lab/scenario"
+)
+
+// Options says what to run, and where.
+type Options struct {
+	Setting scenario.Setting
+	Tables  []Table
+	Network network.Network
+	Program string // the freshet binary
+	Scratch string // for the configuration and the data folders
+	Logs    string
+	// Fillable reports whether a node needs a disk that can be filled.
+	Fillable func(scenario.Node) bool
+	// Died is told when a node ends unasked.
+	Died func(*Node, error)
+}
+
+// Node is one server of the cluster.
+type Node struct {
+	scenario.Node
+	*process.Process
+	Folder *folder.Folder
+	Clock  binary.Clock
+}
+
+// Cluster is a set of nodes and their configuration. It is safe for concurrent use.
+type Cluster struct {
+	Nodes []*Node
+	// Operator is where status is asked from. Isolate a node from it too, or
+	// that node's narrow view may be taken for the cluster's.
+	Operator *network.Machine
+
+	options Options
+	mutex   sync.Mutex // guards the file and what follows
+	budgets map[network.Link]float64
+	egress  float64
+}
+
+// Start starts every node, with budgets so high that they bind nothing.
+func Start(options Options) (*Cluster, error) {
+	c := &Cluster{options: options, budgets: map[network.Link]float64{}}
+	if err := c.start(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start() (err error) {
+	if c.Operator, err = c.options.Network.AddClient(scenario.TrainingSite); err != nil {
+		return err
+	}
+	for _, planned := range c.options.Setting.Nodes() {
+		if err := c.add(planned); err != nil {
+			return fmt.Errorf("prepare %s: %w", planned.Name, err)
+		}
+	}
+	if err := c.SetBudgets(c.options.Setting.Links(), unlimited); err != nil {
+		return err
+	}
+	for _, node := range c.Nodes {
+		node.Command = c.command(node)
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) add(planned scenario.Node) error {
+	machine, err := c.options.Network.AddMachine(planned.Site)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(c.options.Scratch, planned.Name)
+	node := &Node{Node: planned, Clock: binary.Clock(path + ".clock")}
+	if c.options.Fillable(planned) {
+		node.Folder, err = folder.NewFillable()
+	} else {
+		node.Folder, err = folder.New(path)
+	}
+	if err != nil {
+		return err
+	}
+	node.Process = &process.Process{
+		Machine:     machine,
+		Environment: []string{node.Clock.Environment()},
+		LogPath:     filepath.Join(c.options.Logs, planned.Name+".log"),
+		Died:        func(err error) { c.options.Died(node, err) },
+	}
+	c.Nodes = append(c.Nodes, node)
+	return node.Clock.Set(0)
+}
+
+func (c *Cluster) command(node *Node) []string {
+	command := []string{c.options.Program, string(node.Role), "--name", node.Name, "--data", node.Folder.Path}
+	if node.Role != scenario.Host {
+		return append(command, "--config", c.configPath())
+	}
+	return append(command,
+		"--region", node.Site,
+		"--shard", fmt.Sprintf("%d/%d", node.Shard, c.options.Setting.Shards),
+		"--relay", strings.Join(c.Addresses(scenario.Relay, node.Site), ","),
+		"--listen", node.Machine.Address)
+}
+
+// Addresses lists where a site's nodes of one role listen.
+func (c *Cluster) Addresses(role scenario.Role, site string) []string {
+	var addresses []string
+	for _, node := range c.members(role, site) {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+// From makes a client connect from a machine.
+func From(machine *network.Machine) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return machine.Dial(ctx, address)
+	})
+}
+
+// Close kills every node.
+func (c *Cluster) Close() error {
+	var err error
+	for _, node := range c.Nodes {
+		node.Kill()
+		err = errors.Join(err, node.Folder.Close())
+	}
+	return err
+}

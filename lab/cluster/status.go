@@ -1,0 +1,102 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/scenario"
+)
+
+const (
+	statusPatience = 3 * time.Second
+	pollEvery      = 200 * time.Millisecond
+)
+
+// Status asks the origin for the state of the cluster. The lab uses the answer
+// to aim faults and to draw charts, and never to check a promise.
+func (c *Cluster) Status(ctx context.Context) (*freshetv1.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	return client.Status(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator))
+}
+
+// await polls the status until a test of it returns nil. If the context ends
+// first, the error says what was last amiss.
+func (c *Cluster) await(ctx context.Context, test func(*freshetv1.StatusResponse) error) error {
+	var amiss error
+	for {
+		status, err := c.Status(ctx)
+		if err == nil {
+			if err = test(status); err == nil {
+				return nil
+			}
+		}
+		if amiss == nil || ctx.Err() == nil {
+			amiss = err
+		}
+		select {
+		case <-ctx.Done():
+			return amiss
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+// AwaitBudgets returns once the status says that a budget is in force on some links.
+func (c *Cluster) AwaitBudgets(ctx context.Context, links []network.Link, bitsPerSecond float64) error {
+	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
+		inForce := map[network.Link]float64{}
+		for _, link := range status.Links {
+			inForce[network.Link{From: link.From, To: link.To}] = link.BudgetBitsPerSecond
+		}
+		for _, link := range links {
+			if math.Abs(inForce[link]-bitsPerSecond) > 1 {
+				return fmt.Errorf("the budget in force on %s is %.0f bit/s, not %.0f", link, inForce[link], bitsPerSecond)
+			}
+		}
+		return nil
+	})
+}
+
+// AwaitWholeOrigin returns once every group has a leader and all its members.
+func (c *Cluster) AwaitWholeOrigin(ctx context.Context) error {
+	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
+		if missing := c.MembersMissing(status); missing > 0 {
+			return fmt.Errorf("the origin's groups lack %d members", missing)
+		}
+		return nil
+	})
+}
+
+// MembersMissing counts the members that the origin's groups lack. A group without a leader lacks all.
+func (c *Cluster) MembersMissing(status *freshetv1.StatusResponse) int {
+	missing := c.options.Setting.Origins * max(len(status.Groups), 1)
+	for _, group := range status.Groups {
+		if group.Leader != "" {
+			missing -= len(group.Members)
+		}
+	}
+	return missing
+}
+
+// Leader returns the origin node that leads the most groups, once any leads.
+func (c *Cluster) Leader(ctx context.Context) (leader *Node, err error) {
+	err = c.await(ctx, func(status *freshetv1.StatusResponse) error {
+		led := map[string]int{}
+		for _, group := range status.Groups {
+			led[group.Leader]++
+		}
+		leader = slices.MaxFunc(c.Nodes, func(a, b *Node) int { return led[a.Name] - led[b.Name] })
+		if led[leader.Name] == 0 {
+			return fmt.Errorf("none of the origin's %d groups has a leader", len(status.Groups))
+		}
+		return nil
+	})
+	return leader, err
+}

@@ -1,0 +1,14 @@
+about: Every node in Europe starts from an empty disk, while training goes on.
+measure: 90m
+concerned: europe-*
+faults:
+  - {at: 10m, do: empty-disk, nodes: europe-*}
+expect:
+  - {figure: dropouts, at_least: 1, at_most: 1}
+  - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: others_rise, at_most: 0.10}
+  - {figure: ready_after_s, at_least: 0}
+  - {figure: estimates_shown, at_least: 1}
+targets:
+  - {figure: ready_after_s, at_most: 3600, topology: direct}
+  - {figure: ready_after_s, at_most: 900, topology: mesh}

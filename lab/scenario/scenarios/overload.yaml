@@ -1,0 +1,9 @@
+about: The budget falls to a tenth. A warning must come first, hosts must refuse in time, and they must return by themselves.
+measure: 80m
+concerned: "*"
+faults:
+  - {at: 5m, do: budget, links: training>*, scale: 0.1, for: 25m}
+expect:
+  - {figure: dropouts, at_least: 1}
+  - {figure: warning_lead_s, at_least: 60}
+  - {figure: ready_after_s, at_least: 0}

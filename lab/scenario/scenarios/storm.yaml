@@ -1,0 +1,14 @@
+about: Europe is cut off for 30 minutes. It must refuse in time, come back without flapping, and cost the other regions nothing.
+measure: 80m
+concerned: europe-*
+faults:
+  - {at: 10m, do: cut, links: ["*>europe", "europe>*"], for: 30m}
+expect:
+  - {figure: dropouts, at_least: 1, at_most: 1}
+  - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: others_rise, at_most: 0.10}
+  - {figure: ready_after_s, at_least: 0}
+  - {figure: estimates_shown, at_least: 1}
+targets:
+  - {figure: ready_after_s, at_most: 1320, topology: direct}
+  - {figure: ready_after_s, at_most: 300, topology: mesh}
