@@ -44,6 +44,14 @@ func (t Table) Width() int {
 	return t.Format().Bytes(t.Dimension())
 }
 
+// Fits reports whether a value of that many bytes can be a row of t.
+func (t Table) Fits(bytes int) bool {
+	if t.Dense() {
+		return bytes > 0 && bytes <= MaxDenseBytes
+	}
+	return bytes == t.Width()
+}
+
 // Valid reports whether t, read from a network or a disk, can be a table.
 func (t Table) Valid() bool { return t.Format() >= FP32 && t.Format() <= Int8 }
 

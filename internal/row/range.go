@@ -1,0 +1,28 @@
+package row
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Range is the keys whose leading Bits bits equal Prefix. The zero value is every key.
+type Range struct {
+	Bits   int
+	Prefix uint64
+}
+
+// Range returns the range of that many leading bits in which k lies.
+func (k Key) Range(bits int) Range { return Range{Bits: bits, Prefix: uint64(k) >> (64 - bits)} }
+
+// Valid reports whether r, read from a network, is a range.
+func (r Range) Valid() bool { return r.Bits >= 0 && r.Bits <= 64 && r.Prefix>>r.Bits == 0 }
+
+// Keys returns the first and last key of r.
+func (r Range) Keys() (first, last Key) {
+	first = Key(r.Prefix << (64 - r.Bits))
+	return first, first | math.MaxUint64>>r.Bits
+}
+
+// RangeBits returns how many leading bits cut a table into ranges that
+// average at most size rows.
+func RangeBits(rows, size int) int { return bits.Len(uint(rows / size)) }
