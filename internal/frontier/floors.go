@@ -1,0 +1,60 @@
+package frontier
+
+import (
+	"container/heap"
+
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// Floors finds how far a receiver's frontier may go. Each row that the
+// receiver lacks has a floor, a version up to which it does hold that row's
+// changes. The frontier is the lowest floor.
+//
+// Rows that changed together share a floor, so the heap sees one entry for
+// each publish, not for each row. The zero value is empty.
+type Floors struct {
+	// counts has exactly the versions in lowest. A count may be zero.
+	counts map[row.Version]int
+	lowest versionHeap
+}
+
+// Add counts one more row at a floor.
+func (f *Floors) Add(floor row.Version) {
+	if f.counts == nil {
+		f.counts = map[row.Version]int{}
+	}
+	count, known := f.counts[floor]
+	f.counts[floor] = count + 1
+	if !known {
+		heap.Push(&f.lowest, floor)
+	}
+}
+
+// Remove undoes an Add.
+func (f *Floors) Remove(floor row.Version) {
+	f.counts[floor]--
+	for len(f.lowest) > 0 && f.counts[f.lowest[0]] == 0 {
+		delete(f.counts, heap.Pop(&f.lowest).(row.Version))
+	}
+}
+
+// Lowest returns the lowest floor, or limit if that is lower.
+func (f *Floors) Lowest(limit row.Version) row.Version {
+	if len(f.lowest) == 0 {
+		return limit
+	}
+	return min(f.lowest[0], limit)
+}
+
+type versionHeap []row.Version
+
+func (h versionHeap) Len() int           { return len(h) }
+func (h versionHeap) Less(i, j int) bool { return h[i] < h[j] }
+func (h versionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *versionHeap) Push(v any)        { *h = append(*h, v.(row.Version)) }
+
+func (h *versionHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
