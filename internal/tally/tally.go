@@ -1,0 +1,114 @@
+// Package tally counts lookups, so that a feed can favour the rows that its
+// region reads. Hosts sample, relays add up, and each hop thins the counts to
+// what it can afford to send. Every step keeps a row's expected count.
+package tally
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// maxReport is the most rows in one message.
+const maxReport = 8192
+
+// Tally is one partition's counts since the last report.
+type Tally struct {
+	counts map[name]float32
+	random *rand.Rand
+	// limit bounds len(counts). Past it, counts below floor are gambled: most
+	// are dropped, and the rest raised to floor.
+	limit int
+	floor float32
+}
+
+type name struct {
+	table row.Table
+	key   row.Key
+}
+
+// New returns an empty tally.
+func New(seed uint64) *Tally {
+	return &Tally{counts: map[name]float32{}, random: rand.New(rand.NewPCG(seed, 0)), limit: maxReport, floor: 1}
+}
+
+// SetLimit says how many rows the tally may hold.
+func (t *Tally) SetLimit(rows int) { t.limit = max(rows, 16) }
+
+// Add counts lookups of a row.
+func (t *Tally) Add(table row.Table, key row.Key, count float32) {
+	row := name{table, key}
+	if held, present := t.counts[row]; present {
+		t.counts[row] = held + count
+	} else if count = t.gamble(count); count > 0 {
+		t.counts[row] = count
+	}
+	if len(t.counts) > 2*t.limit {
+		t.thin()
+	}
+}
+
+func (t *Tally) gamble(count float32) float32 {
+	if count < t.floor && t.random.Float32()*t.floor >= count {
+		return 0
+	}
+	return max(count, t.floor)
+}
+
+// thin raises the floor until the tally is within its limit, and returns the rows left, in order.
+func (t *Tally) thin() []name {
+	rows := slices.SortedFunc(maps.Keys(t.counts), func(a, b name) int {
+		return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.key, b.key))
+	})
+	for len(rows) > t.limit {
+		t.floor = float32(math.Ceil(float64(t.floor) * 1.25))
+		rows = slices.DeleteFunc(rows, func(row name) bool {
+			if t.counts[row] = t.gamble(t.counts[row]); t.counts[row] > 0 {
+				return false
+			}
+			delete(t.counts, row)
+			return true
+		})
+	}
+	return rows
+}
+
+// Report empties the tally into messages, which name each row by as many
+// leading bits of its key as prefixBits gives for its table.
+func (t *Tally) Report(prefixBits func(row.Table) int) []*wire.Reads {
+	var reports []*wire.Reads
+	var report *wire.Reads
+	var previous uint64
+	for _, r := range t.thin() {
+		if report == nil || report.Table != uint64(r.table) || len(report.Counts) == maxReport {
+			report, previous = &wire.Reads{Table: uint64(r.table), Bits: uint32(prefixBits(r.table))}, 0
+			reports = append(reports, report)
+		}
+		prefix := r.key.Range(int(report.Bits)).Prefix
+		report.PrefixGaps = append(report.PrefixGaps, prefix-previous)
+		report.Counts = append(report.Counts, uint32(min(t.counts[r], math.MaxInt32)))
+		previous = prefix
+	}
+	clear(t.counts)
+	t.floor = 1
+	return reports
+}
+
+// Counts lists the entries of a report. It stops at a malformed one.
+func Counts(report *wire.Reads) iter.Seq2[row.Range, float32] {
+	return func(yield func(row.Range, float32) bool) {
+		keys := row.Range{Bits: int(report.Bits)}
+		for i := range min(len(report.PrefixGaps), len(report.Counts)) {
+			keys.Prefix += report.PrefixGaps[i]
+			if !keys.Valid() || !yield(keys, float32(report.Counts[i])) {
+				return
+			}
+		}
+	}
+}
