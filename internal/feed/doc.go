@@ -1,0 +1,25 @@
+// Package feed moves one partition's rows from a copy that has them to a copy
+// that lacks them. Origin to relay, relay to relay and relay to host all use it.
+//
+// A [Partition] is a copy's rows. A [Feed] is its record of what one receiver
+// lacks: at most one entry for each row, so only a row's newest value travels.
+//
+// That record is a belief. The receiver may have lost its disk, been fed by
+// someone else, or missed the end of the last connection. So each session
+// between a [Sender] and a [Receiver] begins by comparing digests of the belief
+// with what the receiver holds:
+//
+//	receiver                        sender
+//	Subscribe{frontier}     ──►
+//	                        ◄──     Start
+//	                        ◄──     Digests of key ranges
+//	Differences             ──►     ... narrower, until rows are listed
+//	                        ◄──     Rows, in the order of a priority.Queue
+//	                        ◄──     Progress{from, to}
+//
+// A first load, a catch-up, a failover and a refill differ only in how much
+// the comparison finds. An audit is the same comparison over all rows and
+// their values. Whatever else goes wrong, the remedy is a new session.
+//
+// Nothing here locks, reads a clock or touches a socket.
+package feed

@@ -1,0 +1,215 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/coding"
+	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// Feed is a partition's belief about one receiver: that it holds what the
+// partition holds, but for the backlog. A feed may outlive its sessions, and
+// so keep its bases and deadlines through a cut.
+//
+// Invariant: each entry of the backlog is in the queue or in layers, unless it is being sent.
+type Feed struct {
+	partition *Partition
+	backlog   backlog
+	queue     priority.Queue
+	// layers is the dense layers in the backlog, oldest first.
+	layers []priority.Ticket
+	delta  bool
+	// ahead is the rows of which the receiver has a newer version than we do.
+	// Our value is no base for those.
+	ahead  map[priority.Ref]row.Version
+	sender *Sender
+	// deliveries is what the next note will say; see TakeDeliveries.
+	deliveries []byte
+	noted      bool
+}
+
+// Options says how a feed sends.
+type Options struct {
+	Policy priority.Policy
+	// Delta codes rows against the receiver's values.
+	Delta bool
+	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
+	Noted bool
+}
+
+// NewFeed returns a feed whose receiver is believed to lack nothing.
+func (p *Partition) NewFeed(options Options) *Feed {
+	feed := &Feed{partition: p, queue: p.planner.NewQueue(options.Policy), delta: options.Delta, noted: options.Noted}
+	p.feeds = append(p.feeds, feed)
+	return feed
+}
+
+// Imitate starts a new feed from another's belief, bases included. It suits a
+// receiver that until now was fed by the other's.
+func (f *Feed) Imitate(now time.Duration, other *Feed) {
+	p := f.partition
+	for _, entry := range other.backlog.lacks {
+		if entry.bytes == 0 {
+			continue
+		}
+		if entry.base != 0 && !p.bases.retain(entry.ref.Table, entry.base) {
+			entry.base = 0
+		}
+		c := change{table: p.table(entry.ref).ID(), ref: entry.ref, new: p.row(entry.ref)}
+		c.Born, entry.bytes = p.Timeline.AsOf(entry.floor), 0
+		f.schedule(now, f.add(entry), f.measure(&c, entry.base))
+	}
+}
+
+// Close stops the feed and frees its bases.
+func (f *Feed) Close() {
+	for _, entry := range f.backlog.lacks {
+		f.partition.bases.release(entry.ref.Table, entry.base)
+	}
+	f.backlog, f.sender = backlog{}, nil
+	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
+}
+
+// Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
+func (f *Feed) Backlog() (rows int, bytes int64) { return len(f.backlog.tickets), f.backlog.bytes }
+
+// Frontier returns the version up to which the receiver is believed to hold every change.
+func (f *Feed) Frontier() row.Version { return f.backlog.floors.Lowest(f.partition.Rows.Frontier) }
+
+// change is one write, on its way past all of a partition's feeds.
+type change struct {
+	Arrival
+	table    row.Table
+	ref      priority.Ref
+	old, new row.Row
+	// base is old's value, once a feed has asked for it.
+	base base
+	// measured is the last item worked out. Feeds with the same base share it.
+	measured     priority.Item
+	measuredBase base
+}
+
+func (f *Feed) record(c *change) {
+	ahead, isAhead := f.ahead[c.ref]
+	if isAhead && ahead <= c.new.Version {
+		delete(f.ahead, c.ref)
+	}
+	if f == c.From || ahead >= c.new.Version {
+		f.forget(c.ref)
+		return
+	}
+	ticket, waiting := f.backlog.find(c.ref)
+	if !waiting {
+		entry := lack{ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted()}
+		if isAhead {
+			entry.held = ahead
+		} else {
+			entry.base = f.shareBase(c)
+		}
+		ticket = f.add(entry)
+	}
+	entry := f.backlog.lacks[ticket]
+	item := f.measure(c, entry.base)
+	item.New = entry.heldDeleted
+	f.schedule(c.Now, ticket, item)
+}
+
+func (f *Feed) shareBase(c *change) base {
+	if !f.delta || c.old.Deleted() || c.table.Dense() {
+		return 0
+	}
+	bases := &f.partition.bases
+	if c.base == 0 {
+		c.base = bases.keep(c.ref.Table, c.old.Value)
+	}
+	if c.base == 0 || !bases.retain(c.ref.Table, c.base) {
+		return 0
+	}
+	return c.base
+}
+
+func (f *Feed) measure(c *change, from base) priority.Item {
+	if c.measured.Bytes > 0 && c.measuredBase == from {
+		return c.measured
+	}
+	item := priority.Item{Ref: c.ref, Born: c.Born, Importance: c.Importance, HasBase: from != 0}
+	if from != 0 {
+		item.Distance, item.Bytes = coding.Measure(c.table, f.partition.bases.value(c.ref.Table, from), c.new.Value)
+	} else {
+		item.Bytes = rawBytes(c.new)
+		if !c.table.Dense() {
+			item.Distance, _ = coding.Measure(c.table, c.old.Value, c.new.Value)
+		}
+	}
+	c.measured, c.measuredBase = item, from
+	return item
+}
+
+// rawBytes is about what a row costs with no base.
+func rawBytes(r row.Row) int {
+	const keyAndVersion = 10
+	return keyAndVersion + len(r.Value)
+}
+
+func (f *Feed) add(entry lack) priority.Ticket {
+	ticket := f.backlog.add(entry)
+	if f.partition.table(entry.ref).ID().Dense() {
+		f.layers = append(f.layers, ticket)
+	}
+	return ticket
+}
+
+func (f *Feed) schedule(now time.Duration, ticket priority.Ticket, item priority.Item) {
+	f.backlog.setBytes(ticket, item.Bytes)
+	if !f.partition.table(item.Ref).ID().Dense() {
+		f.queue.Put(now, ticket, item)
+	}
+}
+
+// forget believes that the receiver has a row's newest value.
+func (f *Feed) forget(ref priority.Ref) {
+	ticket, waiting := f.backlog.find(ref)
+	if !waiting {
+		return
+	}
+	if f.partition.table(ref).ID().Dense() {
+		f.layers = slices.DeleteFunc(f.layers, func(other priority.Ticket) bool { return other == ticket })
+	} else {
+		f.queue.Remove(ticket)
+	}
+	f.partition.bases.release(ref.Table, f.backlog.lacks[ticket].base)
+	f.backlog.remove(ticket)
+}
+
+// believe replaces the belief about a row: the receiver holds version held,
+// and the row's changes up to floor. No base is known for it.
+func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor row.Version) {
+	f.forget(ref)
+	current := f.partition.row(ref)
+	if held.version > current.Version && f.delta {
+		if f.ahead == nil {
+			f.ahead = map[priority.Ref]row.Version{}
+		}
+		f.ahead[ref] = held.version
+	}
+	floor = max(floor, held.version)
+	if floor >= current.Version {
+		return
+	}
+	ticket := f.add(lack{ref: ref, floor: floor, held: held.version, heldDeleted: held.deleted})
+	f.schedule(now, ticket, priority.Item{Ref: ref, Born: f.partition.Timeline.AsOf(floor), Bytes: rawBytes(current)})
+}
+
+// catchUp corrects a belief that is older than the receiver's own frontier.
+func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
+	if f.backlog.floors.Lowest(frontier) == frontier {
+		return
+	}
+	for _, entry := range slices.Clone(f.backlog.lacks) {
+		if entry.bytes > 0 && entry.floor < frontier {
+			f.believe(now, entry.ref, holding{version: entry.held, deleted: entry.heldDeleted}, frontier)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/coding"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// Scratch is working memory, which the sessions of one connection share.
+type Scratch struct {
+	encoder coding.Encoder
+	chosen  []lack
+	changes []coding.Change
+}
+
+// appendRows takes a message's worth of rows off the queue, and appends a block for each table.
+func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	f := s.feed
+	chosen := scratch.chosen[:0]
+	for bytes, raw := 0, 0; bytes < pace.Bytes && raw < maxBlockBytes; {
+		ticket, more := f.queue.Pop(now, pace.BytesPerSecond)
+		if !more {
+			break
+		}
+		entry := f.backlog.lacks[ticket]
+		chosen = append(chosen, entry)
+		bytes += int(entry.bytes)
+		raw += f.partition.table(entry.ref).ID().Width()
+	}
+	scratch.chosen = chosen
+	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })
+	for len(chosen) > 0 {
+		run := 1
+		for run < len(chosen) && chosen[run].ref.Table == chosen[0].ref.Table {
+			run++
+		}
+		out = append(out, s.pack(now, chosen[:run], scratch))
+		chosen = chosen[run:]
+	}
+	return out
+}
+
+// maxBlockBytes bounds a block before coding, however cheap its rows were expected to be.
+const maxBlockBytes = 256 << 10
+
+// pack codes rows of one table, and takes them out of the backlog.
+func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.Message {
+	f := s.feed
+	table := f.partition.table(chosen[0].ref)
+	prefixBits := coding.PrefixBits(table.Len())
+	changes := scratch.changes[:0]
+	for _, entry := range chosen {
+		change := coding.Change{Row: f.partition.row(entry.ref)}
+		if entry.base != 0 && !change.Deleted() {
+			change.Base = f.partition.bases.value(entry.ref.Table, entry.base)
+			change.Brief = alone(table, change.Key.Range(prefixBits))
+		}
+		changes = append(changes, change)
+	}
+	scratch.changes = changes
+	rows := &wire.Rows{Table: uint64(table.ID()), Block: scratch.encoder.Append(nil, table.ID(), prefixBits, changes)}
+	for _, entry := range chosen {
+		f.delivered(now, entry.ref, scope{}.holding(f.partition.row(entry.ref)))
+	}
+	s.sent++
+	return &wire.Message{Body: &wire.Message_Rows{Rows: rows}}
+}
+
+// alone reports whether a range holds at most one row.
+func alone(table *rowset.Table, keys row.Range) bool {
+	count := 0
+	for range table.Scan(keys.Keys()) {
+		if count++; count > 1 {
+			return false
+		}
+	}
+	return true
+}
