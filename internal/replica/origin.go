@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feed"
+	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// leadership is the state of an origin's copy.
+type leadership struct {
+	leading bool
+	// The feeds have seen every change since this version, and this time.
+	trackedFrom  row.Version
+	trackedSince time.Duration
+	nextNote     time.Duration
+	nextAudit    time.Duration
+}
+
+// Write is one row of a publish.
+type Write struct {
+	Table row.Table
+	Key   row.Key
+	// Value is nil for a delete. It is copied.
+	Value      []byte
+	Importance float32
+}
+
+// Commit applies the partition's part of a published version, which may be
+// no writes at all. Versions come in order. Applying one again does nothing.
+func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rows := c.partition.Rows
+	if c.closed || version <= rows.Frontier {
+		return
+	}
+	for _, write := range writes {
+		arrival := feed.Arrival{Now: now, Born: now, Importance: write.Importance}
+		c.partition.Merge(rows.Table(write.Table), row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
+	}
+	rows.Frontier = version
+	if len(writes) > 0 {
+		c.notifyAll()
+	}
+}
+
+// Confirm records that a leader, confirmed after asOf, had published nothing above version.
+// Every proof of freshness in the cluster begins here.
+func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.partition.Timeline.Add(frontier.Mark{Version: version, AsOf: asOf})
+}
+
+// SetLeading says whether this copy should feed the regions. No promise rests
+// on it: a deposed leader has only published rows, and nothing confirms it.
+func (c *Copy) SetLeading(_ time.Duration, leading bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leading = leading && !c.closed; !c.leading {
+		c.endOutbound()
+	}
+}
+
+// noteEvery is the longest between notes, which also tell followers when they are warm.
+const noteEvery = 5 * time.Second
+
+// TakeNote returns what the leader has fed since the last call, or nil.
+// It belongs in the group's log, from which every member calls ApplyNote.
+func (c *Copy) TakeNote() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	note := &wire.Note{Author: c.options.Self.Incarnation}
+	for _, region := range c.regions {
+		if rows := region.feed.TakeDeliveries(); rows != nil || region.noteDue {
+			note.Deliveries = append(note.Deliveries, &wire.Delivery{Region: region.site, Frontier: uint64(region.feed.Frontier()), Rows: rows})
+		}
+		region.noteDue = false
+	}
+	if len(note.Deliveries) == 0 {
+		return nil
+	}
+	encoded, _ := proto.Marshal(note) // fails only on a site name that the configuration would refuse
+	return encoded
+}
+
+// ApplyNote brings a follower's feeds in step with its leader's.
+// A note is only a hint, so one that cannot be used is ignored.
+func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
+	var note wire.Note
+	if proto.Unmarshal(encoded, &note) != nil || note.Author == c.options.Self.Incarnation {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.leading {
+		return
+	}
+	for _, delivery := range note.Deliveries {
+		if slices.Contains(c.options.Regions, delivery.Region) {
+			region := c.regionFor(now, delivery.Region, row.Version(delivery.Frontier))
+			region.feed.ApplyDeliveries(now, delivery.Rows)
+			region.noted = row.Version(delivery.Frontier)
+		}
+	}
+}
+
+// Warm reports whether this copy could take over the feeds with their bases
+// and deadlines: whether it has seen every change that a region still lacks.
+// A region that is away does not hold that up for longer than the bound.
+func (c *Copy) Warm(now time.Duration) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return now-c.trackedSince > c.bound() ||
+		!slices.ContainsFunc(c.regions, func(region *regionFeed) bool { return region.noted < c.trackedFrom })
+}
+
+func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {
+	for _, peer := range peers {
+		if region := c.region(peer.remote.Site); region != nil && region.session == nil && peer.offered().detours.has(c.id) {
+			c.removeRegion(region) // another region feeds it, so our belief would only grow wrong
+		}
+	}
+	if c.leading && now >= c.nextNote {
+		c.nextNote = now + noteEvery
+		for _, region := range c.regions {
+			region.noteDue = true
+		}
+	}
+	if every := c.options.AuditEvery; every > 0 && now >= c.nextAudit {
+		c.nextAudit = now + every
+		c.audit(nil)
+	}
+}

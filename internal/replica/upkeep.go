@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/rowset"
+)
+
+// upkeep is what a copy knows of its disk, and the sweep of tombstones that this allows.
+type upkeep struct {
+	// durable is the frontier of the last snapshot that is on disk.
+	durable row.Version
+	// The partition's Changed when the last Save began, and when the last durable one did.
+	saving, saved int64
+
+	// A sweep goes through the tables, one range of keys a tick.
+	sweepTable int
+	sweepKeys  row.Range
+	nextSweep  time.Duration
+}
+
+// Save writes a snapshot while rows go on changing, and returns its frontier.
+func (c *Copy) Save(w io.Writer) (row.Version, error) {
+	c.mu.Lock()
+	rows := c.partition.Rows
+	c.saving = c.partition.Changed
+	c.mu.Unlock()
+	return rows.Save(w, c.mu.RLocker())
+}
+
+// Saved says that the last snapshot, which had this frontier, is durable.
+func (c *Copy) Saved(frontier row.Version) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.durable, c.saved = frontier, c.saving
+}
+
+// Unsaved returns the bytes written since the last durable snapshot, and the bytes held.
+func (c *Copy) Unsaved() (changed, held int64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, _, held = c.partition.Rows.Size()
+	return c.partition.Changed - c.saved, held
+}
+
+// Load replaces the contents with a snapshot, if all of it can be read.
+// A relay or host may do so only before it connects to any peer.
+func (c *Copy) Load(now time.Duration, r io.Reader) error {
+	rows, err := rowset.Load(r)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		rows.Close()
+		return errors.New("the partition is no longer held")
+	}
+	c.uninstall()
+	c.install(now, rows, c.partition.Timeline)
+	return nil
+}
+
+// sweptRows is about how many rows a sweep looks at in one tick.
+const sweptRows = 8 << 10
+
+// sweepTombstones drops those that are durable and two bounds old. A receiver
+// that still lacks one is then long past serving, and can afford to compare all its rows.
+func (c *Copy) sweepTombstones(now time.Duration) {
+	if now < c.nextSweep {
+		return
+	}
+	tables := c.partition.Rows.Tables()
+	for c.sweepTable < len(tables) && tables[c.sweepTable].Tombstones() == 0 {
+		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
+	}
+	upTo := min(c.durable, c.partition.Timeline.VersionAt(now-2*c.bound()))
+	if c.sweepTable == len(tables) || upTo == 0 {
+		c.sweepTable, c.sweepKeys, c.nextSweep = 0, row.Range{}, now+c.options.Target/2
+		return
+	}
+	table := tables[c.sweepTable]
+	if c.sweepKeys.Prefix == 0 {
+		c.sweepKeys.Bits = row.RangeBits(table.Len(), sweptRows)
+	}
+	c.partition.DropTombstones(table, c.sweepKeys, upTo)
+	if c.sweepKeys.Prefix++; !c.sweepKeys.Valid() {
+		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
+	}
+}
