@@ -1,0 +1,265 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+// initialDeviation is the standard deviation of a weight before any training.
+const initialDeviation = 0.1
+
+// Slice is the share of a model that one process owns: in each population, the
+// rows whose position leaves the remainder Index when divided by Count.
+// The zero value is the whole model.
+type Slice struct{ Index, Count int }
+
+// UnmarshalText reads a slice written as "0/4".
+func (s *Slice) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), "%d/%d", &s.Index, &s.Count); err != nil || s.Index < 0 || s.Index >= s.Count {
+		return fmt.Errorf("slice %q: write i/n, with i from 0 to n-1", text)
+	}
+	return nil
+}
+
+func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// Model is the trainer's fp32 state of one slice. Its rows are numbered from
+// zero. Only Train needs a single caller; the rest is safe for concurrent use.
+type Model struct {
+	seed        uint64
+	slice       Slice
+	populations []*population
+	rows        int
+	wholeRows   int
+	trainer     trainer
+	// locks[row % len] guards a row's weights and absence.
+	locks [1024]sync.RWMutex
+}
+
+type population struct {
+	Population
+	format    client.Format
+	dimension int
+	// The whole model has wholeRows of these rows, with serial numbers from
+	// firstSerial. This slice has rows of them, numbered from firstRow.
+	wholeRows, firstSerial int
+	rows, firstRow         int
+
+	weights    []float32
+	absent     []bool
+	norm       *norm
+	writeScale float64
+	writes     urn
+}
+
+// norm follows a table's mean squared norm as training moves it.
+type norm struct {
+	rows int
+	sum  float64 // Belongs to the caller of Train.
+	mean atomic.Uint64
+}
+
+func (n *norm) publish() { n.mean.Store(math.Float64bits(n.sum / float64(n.rows))) }
+
+// NewModel draws a slice of a model that has size bytes as it is served.
+func NewModel(w *Workload, size int64, seed uint64, slice Slice) (*Model, error) {
+	slice.Count = max(slice.Count, 1)
+	m := &Model{seed: seed, slice: slice, trainer: trainer{dice: newDice(seed), fixed: newDice(seed)}}
+	norms := map[string]*norm{}
+	for _, spec := range w.Populations {
+		table, _ := w.table(spec.Table)
+		p, err := m.layOut(spec, table, spec.Share*float64(size))
+		if err != nil {
+			return nil, err
+		}
+		if p.rows == 0 {
+			continue
+		}
+		if norms[p.Table] == nil {
+			norms[p.Table] = new(norm)
+		}
+		p.norm = norms[p.Table]
+		m.initialize(p)
+		m.populations = append(m.populations, p)
+	}
+	return m, nil
+}
+
+// layOut numbers the rows of the next population.
+func (m *Model) layOut(spec Population, table Table, bytes float64) (*population, error) {
+	format, err := client.ParseFormat(table.Format)
+	if err != nil {
+		return nil, err
+	}
+	p := &population{Population: spec, format: format, firstSerial: m.wholeRows, firstRow: m.rows}
+	if table.Dense {
+		bytesPerWeight := width(format, 2) - width(format, 1)
+		p.wholeRows, p.dimension = spec.Layers, int(bytes)/spec.Layers/bytesPerWeight
+	} else {
+		p.wholeRows, p.dimension = int(bytes)/width(format, table.Dimension), table.Dimension
+	}
+	if p.wholeRows <= 0 || p.dimension <= 0 {
+		return nil, fmt.Errorf("population %s would be empty: use a larger size", spec.Name)
+	}
+	p.rows = (p.wholeRows - m.slice.Index + m.slice.Count - 1) / m.slice.Count
+	m.wholeRows += p.wholeRows
+	m.rows += p.rows
+	return p, nil
+}
+
+func width(format client.Format, dimension int) int {
+	return len(client.Encode(nil, format, make([]float32, dimension)))
+}
+
+func (m *Model) initialize(p *population) {
+	p.weights, p.absent = make([]float32, p.rows*p.dimension), make([]bool, p.rows)
+	squares := make([]float64, runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for worker := range squares {
+		workers.Go(func() {
+			d, sum := newDice(m.seed), 0.0
+			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
+				serial := m.serial(p, i)
+				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
+				sum += addNoise(p.row(i), d.at(forWeights, serial), initialDeviation)
+			}
+			squares[worker] = sum
+		})
+	}
+	p.writeScale = p.Writes.scale(p.wholeRows)
+	if p.writeScale > 0 {
+		p.writes = newUrn(p.rows, func(rank int) float64 { return m.writeRate(p, rank) })
+	}
+	workers.Wait()
+	for _, sum := range squares {
+		p.norm.sum += sum
+	}
+	p.norm.rows += p.rows
+	p.norm.publish()
+}
+
+// addNoise moves weights, and returns by how much their squared norm grew.
+func addNoise(weights []float32, d *dice, deviation float64) (growth float64) {
+	for i, old := range weights {
+		weights[i] += float32(deviation * d.NormFloat64())
+		growth += float64(weights[i]-old) * float64(weights[i]+old)
+	}
+	return growth
+}
+
+func (p *population) row(i int) []float32 { return p.weights[i*p.dimension:][:p.dimension] }
+
+// whole turns a position or a rank in this slice into one in the whole population.
+func (m *Model) whole(i int) int { return i*m.slice.Count + m.slice.Index }
+
+// serial numbers a row in the whole model, whichever way that is sliced.
+func (m *Model) serial(p *population, i int) uint64 { return uint64(p.firstSerial + m.whole(i)) }
+
+// locate returns a row's population, and its position there.
+func (m *Model) locate(row int) (*population, int) {
+	i := len(m.populations) - 1
+	for m.populations[i].firstRow > row {
+		i--
+	}
+	return m.populations[i], row - m.populations[i].firstRow
+}
+
+func (m *Model) lock(row int) *sync.RWMutex { return &m.locks[row%len(m.locks)] }
+
+// Rows returns the number of rows in the slice, existing or not.
+func (m *Model) Rows() int { return m.rows }
+
+// WholeRows returns the number of rows in all slices together.
+func (m *Model) WholeRows() int { return m.wholeRows }
+
+// Name returns the table and the id under which a row is published.
+func (m *Model) Name(row int) (table string, id uint64) {
+	p, i := m.locate(row)
+	return p.Table, scatter(m.serial(p, i) + scatter(^m.seed))
+}
+
+// Population returns the name of a row's population.
+func (m *Model) Population(row int) string {
+	p, _ := m.locate(row)
+	return p.Name
+}
+
+// Ownership says what an id is to a slice.
+type Ownership uint8
+
+// An id is of this slice, of another slice, or of no row of the model.
+const (
+	Own Ownership = iota
+	Foreign
+	Unknown
+)
+
+// Find is the inverse of Name. The row is meaningful only if it is Own.
+func (m *Model) Find(table string, id uint64) (row int, ownership Ownership) {
+	serial := gather(id) - scatter(^m.seed)
+	if serial >= uint64(m.wholeRows) {
+		return 0, Unknown
+	}
+	for _, p := range m.populations {
+		position := int(serial) - p.firstSerial
+		if position < 0 || position >= p.wholeRows {
+			continue
+		}
+		if p.Table != table {
+			return 0, Unknown
+		}
+		if position%m.slice.Count == m.slice.Index {
+			return p.firstRow + position/m.slice.Count, Own
+		}
+	}
+	return 0, Foreign
+}
+
+// Value returns a row's current value as it is published, or nil if it has none.
+func (m *Model) Value(row int) []byte { return m.appendValue(nil, row) }
+
+func (m *Model) appendValue(dst []byte, row int) []byte {
+	p, i := m.locate(row)
+	m.lock(row).RLock()
+	defer m.lock(row).RUnlock()
+	if p.absent[i] {
+		return dst
+	}
+	return client.Encode(dst, p.format, p.row(i))
+}
+
+type scratch struct {
+	value          []byte
+	latest, served []float32
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Error returns the squared distance of a served value from the row's current
+// one, over the table's mean squared norm. No value counts as all zeros.
+func (m *Model) Error(row int, served []byte) float64 {
+	p, _ := m.locate(row)
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	s.value = m.appendValue(s.value[:0], row)
+	s.latest, s.served = p.decode(s.latest, s.value), p.decode(s.served, served)
+	var sum float64
+	for i, latest := range s.latest {
+		difference := float64(latest - s.served[i])
+		sum += difference * difference
+	}
+	return sum / math.Float64frombits(p.norm.mean.Load())
+}
+
+// decode reuses buffer for the weights of a value that was once published.
+func (p *population) decode(buffer []float32, value []byte) []float32 {
+	if len(value) == 0 {
+		return append(buffer[:0], make([]float32, p.dimension)...)
+	}
+	return client.Decode(buffer[:0], p.format, value)
+}
