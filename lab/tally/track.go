@@ -1,0 +1,117 @@
+package tally
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Resolution is the grain of time in a Track.
+	Resolution = 5 * time.Second
+	// FailedStaleness is what a refused or failed row counts as.
+	FailedStaleness = 900 * time.Second
+	// Late is the staleness above which a row counts in the late share.
+	Late = 10 * time.Minute
+)
+
+// Track has a cell for each Resolution of the run.
+type Track struct {
+	Cells []Cell `json:"cells"`
+}
+
+// Cell sums up the rows asked for in a stretch of time.
+type Cell struct {
+	Rows   int64 `json:"rows,omitempty"`
+	Failed int64 `json:"failed,omitempty"`
+	Late   int64 `json:"late,omitempty"`
+	// Staleness, in seconds, is summed over all rows, and Error over those served.
+	Staleness float64       `json:"staleness,omitempty"`
+	Error     float64       `json:"error,omitempty"`
+	Worst     time.Duration `json:"worst,omitempty"`
+	// Stale is a histogram of the served rows that were not current. Bin b holds
+	// a staleness of up to binRatio^b seconds.
+	Stale map[int]int64 `json:"stale,omitempty"`
+}
+
+const binRatio = 1.005
+
+var logBinRatio = math.Log(binRatio)
+
+func (t *Track) at(moment time.Duration) *Cell {
+	i := int(max(moment, 0) / Resolution)
+	if missing := i + 1 - len(t.Cells); missing > 0 {
+		t.Cells = append(t.Cells, make([]Cell, missing)...)
+	}
+	return &t.Cells[i]
+}
+
+func (t *Track) merge(other *Track) {
+	for i := range other.Cells {
+		t.at(time.Duration(i) * Resolution).merge(&other.Cells[i])
+	}
+}
+
+// between sums the cells that start at or after from, and before to.
+func (t *Track) between(from, to time.Duration) Cell {
+	var sum Cell
+	for i := int(max(from, 0) / Resolution); i < len(t.Cells) && time.Duration(i)*Resolution < to; i++ {
+		if time.Duration(i)*Resolution >= from {
+			sum.merge(&t.Cells[i])
+		}
+	}
+	return sum
+}
+
+func (c *Cell) add(o Observation) {
+	c.Rows++
+	if o.Failed {
+		c.Failed++
+		c.Late++
+		c.Staleness += FailedStaleness.Seconds()
+		return
+	}
+	c.Error += o.Error
+	if o.Staleness > Late {
+		c.Late++
+	}
+	if seconds := o.Staleness.Seconds(); seconds > 0 {
+		c.Staleness += seconds
+		c.count(int(math.Ceil(math.Log(max(seconds, 0.01))/logBinRatio)), 1)
+	}
+}
+
+func (c *Cell) count(bin int, rows int64) {
+	if c.Stale == nil {
+		c.Stale = map[int]int64{}
+	}
+	c.Stale[bin] += rows
+}
+
+func (c *Cell) merge(other *Cell) {
+	c.Rows += other.Rows
+	c.Failed += other.Failed
+	c.Late += other.Late
+	c.Staleness += other.Staleness
+	c.Error += other.Error
+	c.Worst = max(c.Worst, other.Worst)
+	for bin, rows := range other.Stale {
+		c.count(bin, rows)
+	}
+}
+
+// p99 returns the 99th percentile of staleness in seconds, rounded up to its bin's edge.
+func (c *Cell) p99() float64 {
+	rowsAt := map[float64]int64{FailedStaleness.Seconds(): c.Failed}
+	for bin, rows := range c.Stale {
+		rowsAt[min(math.Pow(binRatio, float64(bin)), c.Worst.Seconds())] += rows
+	}
+	var above int64
+	for _, seconds := range slices.Backward(slices.Sorted(maps.Keys(rowsAt))) {
+		if above += rowsAt[seconds]; above > c.Rows/100 {
+			return seconds
+		}
+	}
+	return 0
+}
