@@ -1,0 +1,175 @@
+// Package record keeps what the trainer sent and what came of it, and judges
+// each answer against that. It has no clock and knows nothing of Freshet's
+// insides. All times are model time.
+//
+// A row's state is kept as a hash, and only until no host may serve it any
+// more, so memory does not grow with the length of a run while there is a bound.
+package record
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+const never = tally.Forever
+
+// Options say what is promised, and how to measure a wrong value.
+type Options struct {
+	// Bound is how long after a newer value's publication an older one may still
+	// be served. Zero promises nothing.
+	Bound time.Duration
+	// Unversioned is for a system whose answers carry no versions. An answer is
+	// then taken for the newest state with the same bytes, and has no order to keep.
+	Unversioned bool
+	// Error measures a once published value, or nil, against the row's latest.
+	Error func(row int, value []byte) float64
+}
+
+// Record is safe for concurrent use.
+type Record struct {
+	options Options
+	rows    []history
+}
+
+// history is what is known of one row.
+//
+//  1. states is in the order of sending, and versions never fall along it.
+//  2. states[0] is certain. Until it is pruned, it is the absence before the first write.
+//  3. At most one publish is in flight, and it is that of the last state.
+type history struct {
+	sync.Mutex
+	inFlight  bool
+	states    []state
+	sightings []sighting
+	// waiting has answers that only the outcome of the publish in flight can judge.
+	waiting *[]question
+}
+
+// state is one value, or absence, that was sent for a row. It is certain once it
+// was acknowledged or served. Until then it may or may not have been published.
+type state struct {
+	// version is the state's own if it is certain. Otherwise it is that of the
+	// last certain state before it, which its own would have to exceed.
+	version uint64
+	hash    uint64
+	// published is the first moment by which it is known to have been published.
+	published time.Duration
+	// superseded is when the trainer handed over the row's next value.
+	superseded time.Duration
+}
+
+func (s state) certain() bool { return s.published != never }
+
+// absent is the hash of no value, and of no value else.
+const absent = 0
+
+func hash(value []byte) uint64 {
+	if value == nil {
+		return absent
+	}
+	return xxh3.Hash(value) | 1
+}
+
+// New returns the record of so many rows, none of which exists yet.
+func New(rows int, options Options) *Record {
+	return &Record{options: options, rows: make([]history, rows)}
+}
+
+// lock returns a row's history, locked.
+func (r *Record) lock(row int) *history {
+	h := &r.rows[row]
+	h.Lock()
+	if h.states == nil {
+		h.states = append(make([]state, 0, 2), state{hash: absent, superseded: never})
+	}
+	return h
+}
+
+// HandOver notes that the trainer has a new value for a row. All that was sent
+// before is stale from now on, however long the new value waits to be sent.
+func (r *Record) HandOver(row int, now time.Duration) {
+	h := r.lock(row)
+	defer h.Unlock()
+	for i := len(h.states) - 1; i >= 0 && h.states[i].superseded == never; i-- {
+		h.states[i].superseded = now
+	}
+}
+
+// Send notes that the value last handed over, or nil for a delete, is about to
+// be published. It reports false, and notes nothing, if the row is in flight.
+func (r *Record) Send(row int, value []byte, now time.Duration) bool {
+	h := r.lock(row)
+	defer h.Unlock()
+	if h.inFlight {
+		return false
+	}
+	if r.options.Bound > 0 && len(h.states) == cap(h.states) {
+		// The second Bound is for lookups and scans that are still under way.
+		h.prune(now - 2*r.options.Bound)
+	}
+	h.inFlight = true
+	h.states = append(h.states, state{version: h.last().version, hash: hash(value), published: never, superseded: never})
+	return true
+}
+
+func (h *history) last() *state { return &h.states[len(h.states)-1] }
+
+// prune forgets the states that had been replaced by the given time.
+func (h *history) prune(before time.Duration) {
+	keep := 0
+	for i, s := range h.states {
+		if s.published < before {
+			keep = i
+		} else if s.certain() {
+			break
+		}
+	}
+	h.states = slices.Delete(h.states, 0, keep)
+}
+
+// Settle ends a row's publish with the version acknowledged, or with zero if
+// there was none. It returns the verdicts that were waiting for that, and an
+// error if the version is not above the row's last.
+func (r *Record) Settle(row int, version uint64, now time.Duration) ([]Verdict, error) {
+	h := r.lock(row)
+	defer h.Unlock()
+	h.inFlight = false
+	var err error
+	if sent := h.last(); version != 0 {
+		if version <= sent.version && !r.options.Unversioned {
+			err = fmt.Errorf("acknowledged at version %d after version %d", version, sent.version)
+		}
+		sent.version, sent.published = max(version, sent.version), now
+	}
+	if h.waiting == nil {
+		return nil, err
+	}
+	var verdicts []Verdict
+	for _, q := range *h.waiting {
+		verdicts = append(verdicts, r.judge(h, q))
+	}
+	h.waiting = nil
+	return verdicts, err
+}
+
+// Exists reports whether the last state sent for a row has a value.
+func (r *Record) Exists(row int) bool {
+	h := r.lock(row)
+	defer h.Unlock()
+	return h.last().hash != absent
+}
+
+// IsLast reports whether a version and value, or nil, are the last sent for a
+// row. Absence has many true versions, so its version is left to Check.
+func (r *Record) IsLast(row int, version uint64, value []byte) bool {
+	h := r.lock(row)
+	defer h.Unlock()
+	last := h.last()
+	return last.hash == hash(value) && (value == nil || r.options.Unversioned || last.version == version)
+}
