@@ -1,0 +1,162 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+const (
+	// parallelAudits limits the scans and origin reads that run at once.
+	parallelAudits = 8
+	// auditRows is how many rows are drawn to see whether a full audit is worth it.
+	auditRows = 200
+	// auditPause and originPatience are real times.
+	auditPause     = 250 * time.Millisecond
+	originPatience = 30 * time.Second
+)
+
+// AwaitHosts waits until every host holds the loaded model, bit for bit.
+func (t *Traffic) AwaitHosts(ctx context.Context) error {
+	return errors.Join(t.converge(ctx, func() bool { return true })...)
+}
+
+// Finish ends the publishes and makes the last checks: that the origin has all
+// it acknowledged, that all hosts converge within the given time, and that the
+// run had enough traffic. A nil origin or a zero time leaves that check out.
+// What it finds is in the Result; it fails only if the context ends.
+func (t *Traffic) Finish(ctx context.Context, origin Reader, convergeWithin time.Duration) error {
+	if err := t.outbox.drain(ctx); err != nil {
+		t.violate(tally.Traffic, "the last rows were not published, so nothing could be compared: %v", err)
+		return ctx.Err()
+	}
+	deadline := t.now() + convergeWithin
+	var checks sync.WaitGroup
+	if origin != nil {
+		checks.Go(func() { t.auditOrigin(ctx, origin) })
+	}
+	if convergeWithin > 0 {
+		for _, err := range t.converge(ctx, func() bool { return t.now() < deadline }) {
+			t.violate(tally.Converge, "%v after the last write, %v", convergeWithin, err)
+		}
+	}
+	checks.Wait()
+	t.update(func(r *tally.Result) { r.CheckTraffic(t.now()) })
+	return ctx.Err()
+}
+
+// auditOrigin reads every row back. All the last states were acknowledged, so
+// any other answer is a lost write.
+func (t *Traffic) auditOrigin(ctx context.Context, origin Reader) {
+	const stride = 10_000
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelAudits)
+	for first := 0; first < t.model.Rows() && ctx.Err() == nil; first += stride {
+		rows := make([]int, min(stride, t.model.Rows()-first))
+		for i := range rows {
+			rows[i] = first + i
+		}
+		reads.Go(func() error {
+			for _, rows := range t.batches(rows, 1000) {
+				if err := t.auditOriginRows(ctx, origin, rows); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		t.violate(tally.Durable, "%v", err)
+	}
+}
+
+func (t *Traffic) auditOriginRows(ctx context.Context, origin Reader, rows []int) error {
+	for began := time.Now(); time.Since(began) < originPatience && ctx.Err() == nil; sleep(ctx, auditPause) {
+		answers := t.ask(ctx, origin, rows, publishTimeout)
+		if slices.ContainsFunc(answers, func(a Answer) bool { return a.Failed }) {
+			continue
+		}
+		for i, answer := range answers {
+			if !t.record.IsLast(rows[i], answer.Version, answer.Value) {
+				t.violate(tally.Durable, "the origin has %s at version %d, which is not what it last acknowledged", t.describe(rows[i]), answer.Version)
+			}
+		}
+		t.update(func(r *tally.Result) { r.RowsChecked += int64(len(rows)) })
+		return nil
+	}
+	return fmt.Errorf("the origin did not return %s in %v", t.describe(rows[0]), originPatience)
+}
+
+// converge audits each host until it passes, or until it fails an audit that
+// began when there was no more time. It returns what is still wrong.
+func (t *Traffic) converge(ctx context.Context, inTime func() bool) []error {
+	t.mu.Lock()
+	regions := t.regions
+	t.mu.Unlock()
+	var members []member
+	var problems []error
+	for _, r := range regions {
+		members = append(members, t.members(r)...)
+		problems = append(problems, t.checkCover(r))
+	}
+	ofHosts := make([]error, len(members))
+	turns := make(chan struct{}, parallelAudits)
+	var audits sync.WaitGroup
+	for i, m := range members {
+		audits.Go(func() {
+			random := rand.New(rand.NewPCG(t.options.Seed, uint64(i)))
+			for again := true; again; again = again && ofHosts[i] != nil && sleep(ctx, auditPause) {
+				turns <- struct{}{}
+				again = inTime()
+				ofHosts[i] = t.audit(ctx, m, random)
+				<-turns
+			}
+		})
+	}
+	audits.Wait()
+	return slices.DeleteFunc(append(problems, ofHosts...), func(err error) bool { return err == nil })
+}
+
+// checkCover keeps hosts from converging by claiming no rows. A region that has
+// no hosts yet is left to the check of the traffic.
+func (t *Traffic) checkCover(r *region) error {
+	members := t.members(r)
+	for row := 0; row < t.model.Rows() && len(members) > 0; row += 1 + t.model.Rows()/10_000 {
+		if !slices.ContainsFunc(members, func(m member) bool { return m.Holds(t.model.Name(row)) }) {
+			return fmt.Errorf("no host of %s holds %s", r.name, t.describe(row))
+		}
+	}
+	return nil
+}
+
+// audit returns nil if a host holds exactly the last state of all its rows.
+func (t *Traffic) audit(ctx context.Context, m member, random *rand.Rand) error {
+	for _, rows := range t.batches(t.drawHeld(random, m, auditRows), auditRows) {
+		for i, answer := range t.lookUp(ctx, m.asker(tally.Audit), rows) {
+			if answer.Failed {
+				return fmt.Errorf("%s does not answer for %s", m.name, t.describe(rows[i]))
+			}
+			if !t.record.IsLast(rows[i], answer.Version, answer.Value) {
+				return fmt.Errorf("%s still has %s at version %d", m.name, t.describe(rows[i]), answer.Version)
+			}
+		}
+	}
+	found, err := t.scan(ctx, m, tally.Audit)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", m.name, err)
+	case found.behind > 0:
+		return fmt.Errorf("%s is behind on %d rows, such as %s", m.name, found.behind, t.describe(found.example))
+	case len(found.missing) > 0:
+		return fmt.Errorf("%s lacks %d rows, such as %s", m.name, len(found.missing), t.describe(found.missing[0]))
+	}
+	return nil
+}

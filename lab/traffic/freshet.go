@@ -1,0 +1,150 @@
+package traffic
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+// untilUp repeats a dial until it works or the context ends.
+func untilUp[T any](ctx context.Context, dial func() (T, error)) (T, error) {
+	for {
+		connected, err := dial()
+		if err == nil || !sleep(ctx, 100*time.Millisecond) {
+			return connected, err
+		}
+	}
+}
+
+// FreshetPublisher is a Publisher made of Freshet's public client.
+type FreshetPublisher struct{ *client.Publisher }
+
+// DialPublisher opens a writer. Like the other dials, it waits for the cluster
+// to come up until the context ends.
+func DialPublisher(ctx context.Context, origins []string, writer string, options ...grpc.DialOption) (FreshetPublisher, error) {
+	return untilUp(ctx, func() (FreshetPublisher, error) {
+		publisher, err := client.NewPublisher(ctx, origins, writer, options...)
+		return FreshetPublisher{publisher}, err
+	})
+}
+
+// Publish implements Publisher.
+func (p FreshetPublisher) Publish(ctx context.Context, table string, writes []Write) ([]uint64, error) {
+	for _, known := range p.Tables() {
+		if known.Name == table && known.Dimension == 0 {
+			return p.publishLayers(ctx, table, writes)
+		}
+	}
+	return p.publishBatch(ctx, table, writes)
+}
+
+// publishLayers sends each dense layer in a batch of its own, as Freshet requires.
+func (p FreshetPublisher) publishLayers(ctx context.Context, table string, writes []Write) ([]uint64, error) {
+	versions := make([]uint64, len(writes))
+	for i := range writes {
+		one, err := p.publishBatch(ctx, table, writes[i:i+1])
+		versions[i] = one[0]
+		if err != nil {
+			return versions, err
+		}
+	}
+	return versions, nil
+}
+
+func (p FreshetPublisher) publishBatch(ctx context.Context, table string, writes []Write) ([]uint64, error) {
+	b := client.Batch{Table: table, Values: make([]byte, 0, len(writes)*len(writes[0].Value))}
+	var written, deleted []int
+	for i, write := range writes {
+		if write.Value == nil {
+			b.Deletes, deleted = append(b.Deletes, write.ID), append(deleted, i)
+		} else {
+			b.IDs, b.Values, written = append(b.IDs, write.ID), append(b.Values, write.Value...), append(written, i)
+		}
+	}
+	acknowledged, err := p.Publisher.Publish(ctx, b)
+	versions := make([]uint64, len(writes))
+	for j, i := range append(written, deleted...) {
+		versions[i] = acknowledged[j]
+	}
+	return versions, err
+}
+
+// FreshetReader is a Reader made of Freshet's public client.
+type FreshetReader struct{ *client.Reader }
+
+// DialReader connects to a region through its relays.
+func DialReader(ctx context.Context, relays []string, options ...grpc.DialOption) (FreshetReader, error) {
+	return untilUp(ctx, func() (FreshetReader, error) {
+		reader, err := client.NewReader(ctx, relays, options...)
+		return FreshetReader{reader}, err
+	})
+}
+
+// Lookup implements Reader.
+func (r FreshetReader) Lookup(ctx context.Context, table string, ids []uint64) ([]Answer, error) {
+	rows, err := r.Reader.Lookup(ctx, table, ids)
+	return answersOf(rows), err
+}
+
+func answersOf(rows *client.Rows) []Answer {
+	if rows == nil {
+		return nil
+	}
+	answers := make([]Answer, len(rows.IDs))
+	for i, id := range rows.IDs {
+		answers[i] = Answer{ID: id, Version: rows.Versions[i], Value: rows.Value(i), Host: rows.Hosts[i], Failed: rows.Hosts[i] == ""}
+	}
+	return answers
+}
+
+// FreshetHost is a Host made of Freshet's public client.
+type FreshetHost struct{ *client.Host }
+
+// DialHost connects to one host, which need not be ready.
+func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (FreshetHost, error) {
+	return untilUp(ctx, func() (FreshetHost, error) {
+		host, err := client.DialHost(ctx, address, options...)
+		return FreshetHost{host}, err
+	})
+}
+
+// Lookup implements Reader.
+func (h FreshetHost) Lookup(ctx context.Context, table string, ids []uint64) ([]Answer, error) {
+	rows, err := h.Host.Lookup(ctx, table, ids)
+	return answersOf(rows), err
+}
+
+// Scan implements Host.
+func (h FreshetHost) Scan(ctx context.Context, table string, batch func([]Answer)) error {
+	for rows, err := range h.Host.Scan(ctx, table) {
+		if err != nil {
+			return err
+		}
+		batch(answersOf(rows))
+	}
+	return nil
+}
+
+// FreshetOrigin is a Reader of what Freshet's origin holds.
+type FreshetOrigin struct{ *client.Origin }
+
+// DialOrigin connects to the origin, for Finish.
+func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOption) (FreshetOrigin, error) {
+	return untilUp(ctx, func() (FreshetOrigin, error) {
+		origin, err := client.DialOrigin(ctx, origins, options...)
+		return FreshetOrigin{origin}, err
+	})
+}
+
+// Lookup implements Reader.
+func (o FreshetOrigin) Lookup(ctx context.Context, table string, ids []uint64) ([]Answer, error) {
+	rows, err := o.Read(ctx, table, ids)
+	answers := make([]Answer, len(rows))
+	for i, row := range rows {
+		answers[i] = Answer{ID: ids[i], Version: row.Version, Value: row.Value}
+	}
+	return answers, err
+}

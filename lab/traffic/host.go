@@ -1,0 +1,166 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+const (
+	// probeShare is the rows probed for each row that readers look up. It is
+	// small because Freshet learns from probes too which rows are wanted.
+	probeShare = 0.01
+	// shortestProbeGap is a real time. At low speeds the gap is a model second.
+	shortestProbeGap = 50 * time.Millisecond
+	// scanEvery is how often each host is scanned whole.
+	scanEvery = 15 * time.Minute
+	// scanSilence is for how much real time a scan may bring nothing.
+	scanSilence = 10 * time.Second
+)
+
+// host keeps its name and number through restarts, lost disks and new addresses.
+type host struct {
+	name, region string
+	number       uint32
+	// client is guarded by Traffic.mu, and nil unless the host has been added.
+	client  Host
+	probing atomic.Bool
+}
+
+// AddHost has a host probed and scanned, and expects it to converge.
+func (t *Traffic) AddHost(region, name string, client Host) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.hostLocked(region, name).client = client
+}
+
+// RemoveHost notes that a host has left for good. One that is only down stays.
+func (t *Traffic) RemoveHost(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if number, ok := t.numbers[name]; ok {
+		t.hosts[number].client = nil
+		t.result.Retire(name, t.now())
+	}
+}
+
+func (t *Traffic) hostLocked(region, name string) *host {
+	number, ok := t.numbers[name]
+	if !ok {
+		number = uint32(len(t.hosts))
+		t.numbers[name] = number
+		t.hosts = append(t.hosts, &host{name: name, region: region, number: number})
+	}
+	return t.hosts[number]
+}
+
+// hostAmong finds a host by name, and takes the lock only for one not yet seen.
+func (t *Traffic) hostAmong(seen *[]*host, region, name string) *host {
+	for _, h := range *seen {
+		if h.name == name {
+			return h
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.hostLocked(region, name)
+	*seen = append(*seen, h)
+	return h
+}
+
+// member is a host that has been added and not removed.
+type member struct {
+	*host
+	Host
+}
+
+func (m member) asker(source tally.Source) asker {
+	return asker{source: source, region: m.region, reader: m.Host, host: m.host}
+}
+
+func (t *Traffic) members(r *region) []member {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var members []member
+	for _, h := range t.hosts {
+		if h.client != nil && h.region == r.name {
+			members = append(members, member{h, h.client})
+		}
+	}
+	return members
+}
+
+// probe asks each host of a region for a few rows, drawn uniformly, again and again.
+func (t *Traffic) probe(ctx context.Context, r *region, length time.Duration) {
+	gap := max(time.Second, time.Duration(float64(shortestProbeGap)*t.options.Speed))
+	rowsPerRound := probeShare * t.options.ReadRate * gap.Seconds() / float64(max(t.options.Slice.Count, 1))
+	random := rand.New(rand.NewPCG(t.options.Seed, xxh3.HashString(r.name)))
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for due := time.Duration(0); due < length; due += gap {
+		if _, ok := t.sleepUntil(ctx, due); !ok {
+			return
+		}
+		members := t.members(r)
+		for _, m := range members {
+			if m.probing.CompareAndSwap(false, true) {
+				rows := t.drawHeld(random, m, min(max(int(rowsPerRound)/len(members), 1), workload.LookupRows))
+				probes.Go(func() { t.probeHost(ctx, m, rows) })
+			}
+		}
+	}
+}
+
+// drawHeld draws up to count of a host's rows uniformly.
+func (t *Traffic) drawHeld(random *rand.Rand, m member, count int) []int {
+	const tries = 10_000
+	var rows []int
+	for try := 0; len(rows) < count && try < tries; try++ {
+		if row := random.IntN(t.model.Rows()); m.Holds(t.model.Name(row)) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// probeHost counts a host as ready only if it both says so and serves. It asks
+// for rows either way: a host that is not ready must not serve stale ones.
+func (t *Traffic) probeHost(ctx context.Context, m member, rows []int) {
+	defer m.probing.Store(false)
+	sent := t.now()
+	call, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ready := m.Ready(call) == nil
+	cancel()
+	for _, rows := range t.batches(rows, workload.LookupRows) {
+		for _, answer := range t.lookUp(ctx, m.asker(tally.Sample), rows) {
+			ready = ready && !answer.Failed
+		}
+	}
+	t.update(func(r *tally.Result) {
+		if m.client != nil && ctx.Err() == nil {
+			r.Probed(m.region, m.name, sent, t.now(), ready)
+		}
+	})
+}
+
+// batches cuts rows into lookups, each of one table.
+func (t *Traffic) batches(rows []int, size int) [][]int {
+	var batches [][]int
+	open := map[string]int{}
+	for _, row := range rows {
+		table, _ := t.model.Name(row)
+		if i, ok := open[table]; !ok || len(batches[i]) == size {
+			open[table] = len(batches)
+			batches = append(batches, nil)
+		}
+		batches[open[table]] = append(batches[open[table]], row)
+	}
+	return batches
+}

@@ -1,0 +1,152 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/record"
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+const (
+	// mostCalls and batchBytes limit what is in flight.
+	mostCalls  = 32
+	batchBytes = 1 << 20
+	// publishTimeout and retryPause are real times.
+	publishTimeout = 10 * time.Second
+	retryPause     = 50 * time.Millisecond
+)
+
+// outbox stands between a trainer that never waits and an origin that may.
+//
+// A row is in one publish at a time, so the order of its values is never in
+// doubt. Meanwhile only its newest value waits, which bounds the outbox by the
+// model. A row that was not acknowledged is sent again until it is.
+type outbox struct {
+	traffic   *Traffic
+	publisher Publisher
+
+	mu      sync.Mutex
+	waiting map[int][]byte
+	calls   int
+	// acknowledged counts rows, and failure is the last error of a publish.
+	acknowledged int64
+	failure      error
+}
+
+type batch struct {
+	table  string
+	rows   []int
+	writes []Write
+	bytes  int
+}
+
+func newOutbox(t *Traffic, publisher Publisher) *outbox {
+	return &outbox{traffic: t, publisher: publisher, waiting: map[int][]byte{}}
+}
+
+func (o *outbox) handOver(row int, value []byte, at time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.traffic.record.HandOver(row, at)
+	o.waiting[row] = value
+}
+
+// dispatch starts to publish the waiting rows that are not in flight.
+func (o *outbox) dispatch(ctx context.Context) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now, open := o.traffic.now(), map[string]*batch{}
+	for row, value := range o.waiting {
+		table, id := o.traffic.model.Name(row)
+		b := open[table]
+		if b == nil && o.calls == mostCalls {
+			break
+		}
+		if !o.traffic.record.Send(row, value, now) {
+			continue
+		}
+		delete(o.waiting, row)
+		if b == nil {
+			b = &batch{table: table}
+			open[table] = b
+			o.calls++
+		}
+		b.rows, b.writes = append(b.rows, row), append(b.writes, Write{ID: id, Value: value})
+		if b.bytes += 8 + len(value); b.bytes >= batchBytes {
+			go o.publish(ctx, b)
+			delete(open, table)
+		}
+	}
+	for _, b := range open {
+		go o.publish(ctx, b)
+	}
+}
+
+func (o *outbox) publish(ctx context.Context, b *batch) {
+	call, cancel := context.WithTimeout(ctx, publishTimeout)
+	versions, err := o.publisher.Publish(call, b.table, b.writes)
+	cancel()
+	if len(versions) != len(b.rows) {
+		versions = make([]uint64, len(b.rows))
+	}
+	if !o.settle(b, versions, err) {
+		sleep(ctx, retryPause)
+	}
+	o.mu.Lock()
+	o.calls--
+	o.mu.Unlock()
+	if ctx.Err() == nil {
+		o.dispatch(ctx)
+	}
+}
+
+// settle records the outcome of a publish, and reports whether all was acknowledged.
+func (o *outbox) settle(b *batch, versions []uint64, failure error) bool {
+	t, now := o.traffic, o.traffic.now()
+	var acknowledged int64
+	var verdicts []record.Verdict
+	o.mu.Lock()
+	for i, row := range b.rows {
+		waited, err := t.record.Settle(row, versions[i], now)
+		if err != nil {
+			t.violate(tally.Forward, "%s was %v", t.describe(row), err)
+		}
+		verdicts = append(verdicts, waited...)
+		if versions[i] != 0 {
+			acknowledged++
+		} else if _, newer := o.waiting[row]; !newer {
+			o.waiting[row] = b.writes[i].Value
+		}
+	}
+	o.acknowledged += acknowledged
+	if failure != nil {
+		o.failure = failure
+	}
+	o.mu.Unlock()
+	t.count(verdicts)
+	t.update(func(r *tally.Result) { r.RowsPublished += acknowledged })
+	return acknowledged == int64(len(b.rows))
+}
+
+// drain waits until every row handed over has been acknowledged.
+func (o *outbox) drain(ctx context.Context) error {
+	var seen int64
+	for progress := time.Now(); ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
+		o.dispatch(ctx)
+		o.mu.Lock()
+		done, acknowledged, failure := len(o.waiting) == 0 && o.calls == 0, o.acknowledged, o.failure
+		o.mu.Unlock()
+		switch {
+		case done:
+			return nil
+		case acknowledged > seen:
+			seen, progress = acknowledged, time.Now()
+		case time.Since(progress) > publishPatience:
+			return fmt.Errorf("nothing was acknowledged for %v: %w", publishPatience, failure)
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,46 @@
+package traffic
+
+import "context"
+
+// Write is a row's new value. A nil value deletes the row.
+type Write struct {
+	ID    uint64
+	Value []byte
+}
+
+// Publisher is where the trainer sends rows. Calls overlap, but never for one row.
+type Publisher interface {
+	// Publish returns a version for each write, or zero for one that was not
+	// acknowledged. With an error it may return no versions at all.
+	Publish(ctx context.Context, table string, writes []Write) ([]uint64, error)
+}
+
+// Answer is what came back for one row.
+type Answer struct {
+	ID      uint64
+	Version uint64
+	// Value is nil for "not found".
+	Value []byte
+	// Host is the name, as given to AddHost, of the host that answered a Reader.
+	Host string
+	// Failed is set if the row was refused or not answered.
+	Failed bool
+}
+
+// Reader looks rows up. It is called concurrently.
+type Reader interface {
+	// Lookup returns an answer for each id, in order. With an error it may return
+	// none, and then all the rows have failed.
+	Lookup(ctx context.Context, table string, ids []uint64) ([]Answer, error)
+}
+
+// Host is one host, with no other to fall back on.
+type Host interface {
+	Reader
+	// Ready returns an error unless the host says that it serves all its rows.
+	Ready(ctx context.Context) error
+	// Holds reports whether a row belongs on the host.
+	Holds(table string, id uint64) bool
+	// Scan passes on all the rows of a table that the host has, in batches.
+	Scan(ctx context.Context, table string, batch func([]Answer)) error
+}

@@ -1,0 +1,160 @@
+// Package traffic plays a workload's trainer and readers against a system, and
+// has every answer judged. Both are open loop: they keep to their own schedule
+// whatever the system does, and the run fails if they could not.
+//
+// A run calls New, Load, AwaitHosts, Run and Finish in that order. Regions are
+// added before Run; hosts come and go at any time. Durations are in model time
+// unless they are said to be real.
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/record"
+	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+// Options describe a run, or one slice of it.
+type Options struct {
+	Workload *workload.Workload
+	// Size is the bytes of the whole model, as it is served.
+	Size  int64
+	Seed  uint64
+	Slice workload.Slice
+	// Speed is the model seconds in a real second.
+	Speed float64
+	// Bound is the staleness that is promised. Zero promises none.
+	Bound time.Duration
+	// Unversioned is for a system whose answers carry no versions.
+	Unversioned bool
+	// ReadRate is the rows that a region looks up in a second, in all slices
+	// together. Zero means one for each 200 rows of the model, and at least 500.
+	ReadRate float64
+	// Connect opens the publisher of the trainer with the given name.
+	Connect func(ctx context.Context, writer string) (Publisher, error)
+}
+
+// Traffic is one run's trainer, readers and record. It is safe for concurrent use.
+type Traffic struct {
+	options Options
+	model   *workload.Model
+	record  *record.Record
+	outbox  *outbox
+	// start is model time zero. Before it, model time stands still.
+	start atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	result  *tally.Result
+	regions []*region
+	// hosts has every host ever seen, by number, and numbers finds it by name.
+	hosts   []*host
+	numbers map[string]uint32
+}
+
+// New draws the model.
+func New(options Options) (*Traffic, error) {
+	if options.Speed <= 0 {
+		return nil, errors.New("speed must be above zero: 1 is real time")
+	}
+	model, err := workload.NewModel(options.Workload, options.Size, options.Seed, options.Slice)
+	if err != nil {
+		return nil, err
+	}
+	if model.Rows() == 0 {
+		return nil, fmt.Errorf("slice %v has no rows: use a larger size", options.Slice)
+	}
+	if options.ReadRate == 0 {
+		options.ReadRate = max(float64(model.WholeRows())/200, 500)
+	}
+	t := &Traffic{options: options, model: model, result: tally.NewResult(), numbers: map[string]uint32{}}
+	t.record = record.New(model.Rows(), record.Options{Bound: options.Bound, Unversioned: options.Unversioned, Error: model.Error})
+	return t, nil
+}
+
+// Run trains and reads for the given length from the real time start, which may
+// lie ahead. It returns once the last lookup has ended.
+func (t *Traffic) Run(ctx context.Context, start time.Time, length time.Duration) error {
+	if t.outbox == nil {
+		return errors.New("the model is not loaded: call Load before Run")
+	}
+	t.start.Store(&start)
+	t.mu.Lock()
+	regions := t.regions
+	t.mu.Unlock()
+	var parts sync.WaitGroup
+	parts.Go(func() { t.train(ctx, length) })
+	for _, region := range regions {
+		parts.Go(func() { t.read(ctx, region, length) })
+		parts.Go(func() { t.probe(ctx, region, length) })
+		parts.Go(func() { t.scanInTurn(ctx, region, length) })
+	}
+	parts.Wait()
+	return ctx.Err()
+}
+
+// Result returns a copy of what has been seen so far.
+func (t *Traffic) Result() *tally.Result {
+	result := tally.NewResult()
+	t.update(result.Merge)
+	return result
+}
+
+// Numbers is Result().Numbers without the copy, for showing progress.
+func (t *Traffic) Numbers(from, to time.Duration) (numbers tally.Numbers) {
+	t.update(func(r *tally.Result) { numbers = r.Numbers(from, to) })
+	return numbers
+}
+
+func (t *Traffic) update(change func(*tally.Result)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(t.result)
+}
+
+func (t *Traffic) violate(promise tally.Promise, format string, args ...any) {
+	t.update(func(r *tally.Result) { r.Violate(promise, t.now(), fmt.Sprintf(format, args...)) })
+}
+
+func (t *Traffic) describe(row int) string {
+	table, id := t.model.Name(row)
+	return fmt.Sprintf("row %d of %s", id, table)
+}
+
+// now returns the model time.
+func (t *Traffic) now() time.Duration {
+	start := t.start.Load()
+	if start == nil {
+		return 0
+	}
+	return max(time.Duration(float64(time.Since(*start))*t.options.Speed), 0)
+}
+
+// real returns how long a stretch of model time takes.
+func (t *Traffic) real(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / t.options.Speed)
+}
+
+// sleepUntil waits for a model time, and returns by how much real time it is
+// late. It reports false if the context ended first.
+func (t *Traffic) sleepUntil(ctx context.Context, moment time.Duration) (lag time.Duration, ok bool) {
+	due := t.start.Load().Add(t.real(moment))
+	ok = sleep(ctx, time.Until(due))
+	return time.Since(due), ok
+}
+
+// sleep waits for a real time, and reports false if the context ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
