@@ -1,0 +1,157 @@
+package budget
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// minTurn is the payload of the smallest turn: a full segment on Ethernet.
+	minTurn = 1460
+
+	// maxQueue is how much of its link's time a flow may have waiting in the
+	// kernel. Rows are better left unchosen than queued behind a stalled socket.
+	maxQueue = 30 * time.Millisecond
+
+	// connectionCost is charged for each attempt to connect, and each connection
+	// accepted: three SYNs or their answers, an acknowledgement and a reset.
+	connectionCost = 5 * 94
+)
+
+// Flow is one connection's use of a link.
+type Flow struct {
+	gate  *Gate
+	link  *limit
+	meter meter
+
+	weight  int // partitions with a backlog, at the last Ask
+	waiting bool
+	served  recent
+
+	turn      float64 // wire bytes of the turn in progress
+	committed float64 // charged to the pace but not yet on the wire
+	atRisk    float64 // this flow's part of its accounts' atRisk
+}
+
+// Turn is leave to write.
+type Turn struct {
+	// Bytes is the most that may be written, a multiple of Unit.
+	Bytes int
+	// Unit is the payload of a full segment, unless that is larger than a turn should be.
+	Unit int
+	// Rate is the payload bytes a second that the flow can expect while it has a backlog.
+	Rate float64
+}
+
+// Ask puts the flow in line for a turn. Its weight is the number of its feeds that have a backlog.
+func (f *Flow) Ask(weight int) { f.weight, f.waiting = weight, true }
+
+// Observe charges what the kernel has sent since the last reading. Call it every [Step].
+func (f *Flow) Observe(now time.Duration, counters Counters) {
+	f.gate.advance(now)
+	f.book(f.meter.read(f.gate.now, counters))
+}
+
+// Finish ends a turn, whose writes must have been observed. What it did not use goes back.
+func (f *Flow) Finish() {
+	f.turn = 0
+	f.book(0)
+}
+
+// Connect charges the packets that open and close a connection. It ends the
+// turn that a dialling flow took for them.
+func (f *Flow) Connect(now time.Duration) {
+	f.gate.advance(now)
+	f.turn = 0
+	f.book(connectionCost)
+}
+
+// Close ends the flow. Its socket must have been reset, so that nothing more is sent.
+func (f *Flow) Close() {
+	f.turn, f.meter = 0, meter{}
+	f.book(0)
+	f.gate.flows = slices.DeleteFunc(f.gate.flows, func(other *Flow) bool { return other == f })
+}
+
+// MayRead reports whether the budget can afford to acknowledge more from the
+// far end. While it cannot, TCP's flow control must hold the other side back.
+func (f *Flow) MayRead() bool {
+	return !slices.ContainsFunc(f.limits(), (*limit).overdrawn)
+}
+
+func (f *Flow) limits() []*limit {
+	if f.gate.egress == nil {
+		return []*limit{f.link}
+	}
+	return []*limit{f.link, f.gate.egress}
+}
+
+// book brings the flow's accounts up to date, given the bytes newly on the wire.
+func (f *Flow) book(sent float64) {
+	committed := f.turn + f.meter.queued()
+	atRisk := committed + f.meter.unasked()
+	charge := sent + committed - f.committed
+	for _, l := range f.limits() {
+		l.spend(sent)
+		l.bytes += int64(sent)
+		l.pace -= charge
+		l.atRisk += atRisk - f.atRisk
+	}
+	f.committed, f.atRisk = committed, atRisk
+	f.served.decay(f.gate.now)
+	f.served.amount += sent
+}
+
+func (f *Flow) rank() float64 { return (f.served.amount + f.committed) / float64(max(f.weight, 1)) }
+
+// rate is the tighter of the flow's accounts.
+func (f *Flow) rate() float64 {
+	if f.gate.egress == nil {
+		return f.link.rate
+	}
+	return min(f.link.rate, f.gate.egress.rate)
+}
+
+// nextTurn sizes a turn at about a Step of the link's time, and gives its cost on the wire.
+func (f *Flow) nextTurn() (Turn, float64) {
+	bytes := max(int(f.rate()*Step.Seconds()), minTurn)
+	unit := min(f.meter.segment(), bytes)
+	bytes -= bytes % unit
+	return Turn{Bytes: bytes, Unit: unit}, f.meter.onWire(bytes)
+}
+
+func (f *Flow) stalled(cost float64) bool {
+	return f.meter.queued() > max(f.rate()*maxQueue.Seconds(), cost)
+}
+
+// fairRate is the flow's part, by weight, of the tighter of its budgets.
+func (f *Flow) fairRate() float64 {
+	own := max(f.weight, 1)
+	onLink, all := own, own
+	for _, other := range f.gate.flows {
+		if other == f {
+			continue
+		}
+		all += other.weight
+		if other.link == f.link {
+			onLink += other.weight
+		}
+	}
+	rate := f.link.rate * float64(own) / float64(onLink)
+	if egress := f.gate.egress; egress != nil {
+		rate = min(rate, egress.rate*float64(own)/float64(all))
+	}
+	return rate
+}
+
+// recent is a sum whose terms fade over about the settling time.
+type recent struct {
+	amount float64
+	at     time.Duration
+}
+
+func (r *recent) decay(now time.Duration) {
+	r.amount *= math.Exp(-float64(now-r.at) / float64(settle))
+	r.at = now
+}

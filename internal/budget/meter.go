@@ -1,0 +1,87 @@
+package budget
+
+import "time"
+
+// Counters is what TCP says about one connection.
+type Counters struct {
+	// Totals since the connection opened. The 32-bit ones wrap.
+	Sent         uint64 // payload bytes, retransmissions included
+	Received     uint64 // payload bytes
+	Segments     uint32 // sent, of any kind
+	DataSegments uint32 // those among them that had a payload
+	OutOfOrder   uint32 // segments received after a gap
+
+	// The present state, in bytes.
+	Unsent        int // written, and waiting in the kernel
+	Unacked       int // sent, and not known to have arrived
+	ReceiveWindow int // what the far end may send though nothing is read
+	Segment       int // the payload of a full segment
+	Header        int // the Ethernet, IP and TCP headers of a segment
+}
+
+const (
+	// maxHeader is assumed until TCP has said: IPv6 with timestamps.
+	maxHeader = 14 + 40 + 32
+
+	// sackOption is the most that selective acknowledgements add to a header.
+	// In a segment with a payload they take its place, so they add nothing to a full one.
+	sackOption = 28
+
+	// gapMemory is how long after a gap acknowledgements are taken to carry that option.
+	gapMemory = time.Second
+)
+
+// meter turns a connection's counters into wire bytes.
+type meter struct {
+	last     Counters
+	received recent
+	gapUntil time.Duration
+}
+
+// read returns the wire bytes sent since the last reading.
+func (m *meter) read(now time.Duration, counters Counters) float64 {
+	before := m.last
+	m.last = counters
+	m.received.decay(now)
+	m.received.amount += float64(counters.Received - before.Received)
+	if counters.OutOfOrder != before.OutOfOrder {
+		m.gapUntil = now + gapMemory
+	}
+	segments := counters.Segments - before.Segments
+	sent := float64(counters.Sent-before.Sent) + float64(segments)*float64(m.header())
+	if now < m.gapUntil {
+		sent += sackOption * float64(segments-(counters.DataSegments-before.DataSegments))
+	}
+	return sent
+}
+
+func (m *meter) header() int {
+	if m.last.Header == 0 {
+		return maxHeader
+	}
+	return m.last.Header
+}
+
+func (m *meter) segment() int {
+	if m.last.Segment == 0 {
+		return minTurn
+	}
+	return m.last.Segment
+}
+
+func (m *meter) segments(payload int) int { return (payload + m.segment() - 1) / m.segment() }
+
+// onWire is what a payload costs with its headers.
+func (m *meter) onWire(payload int) float64 {
+	return float64(payload + m.segments(payload)*m.header())
+}
+
+func (m *meter) queued() float64 { return m.onWire(m.last.Unsent) }
+
+// unasked is what the kernel may send though the process does nothing more:
+// everything in flight once again, and an acknowledgement for each segment
+// that arrives before the far end is held back.
+func (m *meter) unasked() float64 {
+	arriving := min(m.last.ReceiveWindow, int(m.received.amount))
+	return m.onWire(m.last.Unacked) + float64(m.segments(arriving)*(m.header()+sackOption))
+}

@@ -1,0 +1,50 @@
+package budget
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// margin is the part of a budget that is never handed out. It covers a packet's
+	// wait between TCP and the wire, a second retransmission, and ackMargin.
+	margin = 0.005
+
+	// ackMargin is how far acknowledgements may overdraw an account before
+	// the node stops reading.
+	ackMargin = 0.002
+
+	// unseen is set aside in each window, for each sender, for bytes that no socket
+	// counts: ARP, resets, and the kernel's answers for a dead or paused process.
+	unseen = 4096
+
+	// A sender's floor is floorPart of the budget, and at least floorRate bytes a second.
+	floorPart = 0.005
+	floorRate = 4096
+)
+
+// Forever is the Until of a share that needs no lease.
+const Forever = time.Duration(math.MaxInt64)
+
+// Share is one node's part of every budget out of its site. At any moment the
+// fractions of a site's nodes must add up to at most 1.
+type Share struct {
+	// Senders is how many nodes the site has. Each gets a small floor whatever its
+	// Fraction, so that it can shake hands and answer pings.
+	Senders int
+	// Fraction is this node's part of what the floors leave.
+	Fraction float64
+	// Until is when the Fraction lapses, unless the share is set again.
+	Until time.Duration
+}
+
+// of returns the share's bytes a second, out of a budget in bits a second.
+func (s Share) of(budget float64) float64 {
+	if s.Senders <= 0 {
+		return 0
+	}
+	senders := float64(s.Senders)
+	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
+	floor := min(max(usable*floorPart, floorRate), usable/senders/4)
+	return floor + min(max(s.Fraction, 0), 1)*(usable-senders*floor)
+}

@@ -1,0 +1,153 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/replica"
+)
+
+const (
+	// dialTimeout is short because TCP backs off: after a cut heals, a new SYN
+	// gets through sooner than an old one's next retry.
+	dialTimeout = 2500 * time.Millisecond
+
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = time.Second
+
+	// complainEvery spaces out log lines about a fault that lasts.
+	complainEvery = 30 * time.Second
+)
+
+// dialAll runs one keepDialled for each remote, as the list changes.
+func (x *Exchange) dialAll(ctx context.Context) {
+	var diallers sync.WaitGroup
+	defer diallers.Wait()
+	running := map[Remote]context.CancelFunc{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-x.changed:
+		}
+		x.mu.Lock()
+		wanted := x.remotes
+		x.mu.Unlock()
+		for remote, stop := range running {
+			if !slices.Contains(wanted, remote) {
+				stop()
+				delete(running, remote)
+			}
+		}
+		for _, remote := range wanted {
+			if running[remote] == nil {
+				dialling, stop := context.WithCancel(ctx)
+				running[remote] = stop
+				diallers.Go(func() { x.keepDialled(dialling, remote) })
+			}
+		}
+	}
+}
+
+func (x *Exchange) keepDialled(ctx context.Context, remote Remote) {
+	retry := firstRetry
+	var complainedAt time.Time
+	for {
+		began := time.Now()
+		err := x.call(ctx, remote)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil && time.Since(began) > lastRetry:
+			retry, complainedAt = firstRetry, time.Time{}
+		case err != nil && retry == lastRetry && time.Since(complainedAt) > complainEvery:
+			x.log.Warn("cannot connect; still trying", "peer", remote.Name, "address", remote.Address, "reason", err)
+			complainedAt = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retry/2 + rand.N(retry/2)):
+			retry = min(2*retry, lastRetry)
+		}
+	}
+}
+
+// call dials a remote and serves the connection until it ends. An error means that it never began.
+func (x *Exchange) call(ctx context.Context, remote Remote) error {
+	s := newSocket(ctx)
+	defer s.Close()
+	if err := x.meterIfRemote(s, remote.Site); err != nil {
+		return err
+	}
+	if err := s.dial(remote.Address); err != nil {
+		return err
+	}
+	if err := x.hello.writeTo(s); err != nil {
+		return err
+	}
+	answer, err := readHello(s)
+	if err != nil {
+		return fmt.Errorf("no hello came back (if it refused this node, its log says why): %w", err)
+	}
+	if err := x.hello.admit(answer); err != nil {
+		return err
+	}
+	if found := answer.Node; found.Name != remote.Name || found.Site != remote.Site {
+		return fmt.Errorf("found %q of site %q there, not %q of %q; check the addresses in the configuration", found.Name, found.Site, remote.Name, remote.Site)
+	}
+	x.serve(s, answer.Node)
+	return nil
+}
+
+// answer greets a caller and serves the connection until it ends.
+func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
+	s := newSocket(ctx)
+	defer s.Close()
+	if s.attach(conn) != nil {
+		return
+	}
+	caller, err := readHello(s)
+	if err != nil {
+		return
+	}
+	refusal := x.hello.admit(caller)
+	if err := x.meterIfRemote(s, caller.Node.Site); err != nil {
+		if refusal == nil {
+			refusal = err
+		}
+		x.logRefusal(conn, caller.Node, refusal)
+		return // with no budget, not even a refusal may be sent
+	}
+	if x.hello.writeTo(s) != nil {
+		return
+	}
+	if refusal != nil {
+		x.logRefusal(conn, caller.Node, refusal)
+		_, _ = io.ReadFull(s, make([]byte, 1)) // a reset now could overtake the hello that explains it
+		return
+	}
+	x.serve(s, caller.Node)
+}
+
+func (x *Exchange) meterIfRemote(s *socket, site string) error {
+	if site == x.hello.Node.Site {
+		return nil
+	}
+	return s.meter(x.throttle, site)
+}
+
+func (x *Exchange) logRefusal(conn net.Conn, caller replica.Identity, reason error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if time.Since(x.refusedAt) > complainEvery {
+		x.refusedAt = time.Now()
+		x.log.Warn("refused a connection", "peer", caller.Name, "from", conn.RemoteAddr().String(), "reason", reason)
+	}
+}

@@ -1,0 +1,194 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/budget"
+)
+
+// silence is how long a connection may bring nothing. Peers ping twice a second.
+// TCP would wait far longer, and stay quiet long after a cut had healed.
+const silence = 4 * time.Second
+
+var errSilent = fmt.Errorf("nothing heard for %v", silence)
+
+// socket is a TCP connection whose bytes, if it leaves the site, wait for the budget.
+// One goroutine may read while another writes. Encryption belongs above it, so
+// that its records are counted too.
+type socket struct {
+	ctx  context.Context
+	fail context.CancelCauseFunc // resets the connection and ends every wait
+
+	conn   *net.TCPConn
+	outbox bytes.Buffer // bytes waiting for a turn
+	lane   *lane        // nil inside a site
+	tally  tally
+}
+
+// tally is what the process itself can count of a connection.
+type tally struct{ written, writes, read, reads atomic.Uint64 }
+
+func newSocket(ctx context.Context) *socket {
+	s := new(socket)
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	return s
+}
+
+// meter puts the socket under the budget of the link to a site. It comes before
+// dial, or after attach.
+func (s *socket) meter(throttle *throttle, site string) (err error) {
+	if s.lane, err = throttle.open(site); err == nil && s.conn != nil {
+		s.lane.connect()
+		s.watch()
+	}
+	return err
+}
+
+func (s *socket) dial(address string) error {
+	if s.lane != nil {
+		if _, err := s.awaitTurn(idle); err != nil {
+			return err
+		}
+		s.lane.connect()
+	}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(s.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	if err := s.attach(conn.(*net.TCPConn)); err != nil {
+		return err
+	}
+	if s.lane != nil {
+		s.watch()
+	}
+	return nil
+}
+
+func (s *socket) attach(conn *net.TCPConn) error {
+	s.conn = conn
+	context.AfterFunc(s.ctx, s.reset)
+	limitUnsent(conn)
+	// A socket that lingers goes on retransmitting when nobody is counting.
+	// Set now, this also holds if the process is killed.
+	return conn.SetLinger(0)
+}
+
+// watch has the connection's counters charged to its budget from now on.
+func (s *socket) watch() {
+	tuneForDistance(s.conn)
+	s.lane.watch(func() budget.Counters {
+		if counters, ok := kernelCounters(s.conn); ok {
+			return counters
+		}
+		return s.tally.estimate()
+	})
+}
+
+// reset ends reads and writes in progress. The descriptor stays open until
+// Close has read its counters for the last time.
+func (s *socket) reset() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
+
+// Close resets the connection. No read or write may be in progress.
+func (s *socket) Close() {
+	s.fail(nil)
+	if s.lane != nil {
+		s.lane.close()
+	}
+	if s.conn != nil {
+		_ = s.conn.Close() // nothing is left to deliver
+	}
+}
+
+// Read fails after a silence. It waits while the budget cannot afford acknowledgements.
+func (s *socket) Read(p []byte) (int, error) {
+	deadline := time.Now().Add(silence)
+	for s.lane != nil && s.lane.overdrawn.Load() && s.ctx.Err() == nil {
+		if time.Now().After(deadline) {
+			return 0, errors.New("the budget towards it cannot carry the acknowledgements for what it sends; raise that budget")
+		}
+		time.Sleep(budget.Step)
+	}
+	// The context is checked second, in case this deadline has replaced that of reset.
+	if err := errors.Join(s.conn.SetReadDeadline(deadline), context.Cause(s.ctx)); err != nil {
+		return 0, err
+	}
+	n, err := s.conn.Read(p)
+	s.tally.read.Add(uint64(n))
+	s.tally.reads.Add(1)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errSilent
+	}
+	return n, err
+}
+
+// Write sends p, in as many turns as that takes. It is for handshakes, and gives up after a silence.
+func (s *socket) Write(p []byte) (int, error) {
+	defer time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) }).Stop()
+	s.outbox.Write(p)
+	for s.outbox.Len() > 0 {
+		turn, err := s.awaitTurn(idle)
+		if err != nil {
+			return 0, err
+		}
+		err = s.flush(turn.Bytes)
+		s.finishTurn()
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func idle() int { return 0 }
+
+// awaitTurn waits until the socket may write. Call finishTurn after the writing.
+func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
+	if s.lane == nil {
+		return budget.Turn{Bytes: batch, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
+	}
+	select {
+	case turn := <-s.lane.ask(weight()):
+		return turn, nil
+	case <-s.ctx.Done():
+		return budget.Turn{}, context.Cause(s.ctx)
+	}
+}
+
+func (s *socket) finishTurn() {
+	if s.lane != nil {
+		s.lane.finish()
+	}
+}
+
+// flush hands the kernel at most limit bytes from the outbox.
+func (s *socket) flush(limit int) error {
+	if s.outbox.Len() == 0 {
+		return nil
+	}
+	n, err := s.conn.Write(s.outbox.Next(limit))
+	s.tally.written.Add(uint64(n))
+	s.tally.writes.Add(1)
+	return err
+}
+
+// estimate stands in for the kernel's counters where there are none. It assumes
+// small segments, the longest headers, an acknowledgement for every segment
+// received, and that a fifth is sent twice. Heavier loss than that goes uncounted.
+func (t *tally) estimate() budget.Counters {
+	const segment, header = 1200, 114
+	sent, read := t.written.Load()*6/5, t.read.Load()
+	data := uint32(sent/segment + t.writes.Load())
+	return budget.Counters{
+		Sent: sent, Received: read, Segment: segment, Header: header,
+		DataSegments: data, Segments: data + uint32(read/segment+t.reads.Load()),
+	}
+}
