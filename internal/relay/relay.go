@@ -1,0 +1,152 @@
+// Package relay is the process that brings rows into a region, once, and
+// feeds them to the region's hosts.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/link"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/port"
+	"github.com/larkfeed/freshet/internal/regional"
+	"github.com/larkfeed/freshet/internal/replica"
+)
+
+// Options are a relay's command line.
+type Options struct {
+	ConfigPath, Name, Data string
+	// Listen is the address to bind, if not the one in the configuration.
+	Listen string
+	Log    *slog.Logger
+}
+
+type relay struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+	self    config.Node
+	region  config.Region
+	watcher *config.Watcher
+	node    *regional.Node
+}
+
+// Run runs a relay until ctx ends, and returns nil after a clean stop.
+func Run(ctx context.Context, options Options) error {
+	watcher, err := config.Watch(options.ConfigPath, options.Log)
+	if err != nil {
+		return err
+	}
+	r := &relay{watcher: watcher}
+	if r.self, r.region, err = watcher.Current().Relay(options.Name); err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
+	folder, err := disk.OS(options.Data)
+	if err != nil {
+		return err
+	}
+	listener, err := port.Listen(cmp.Or(options.Listen, r.self.Address))
+	if err != nil {
+		return err
+	}
+	if r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log)); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	options.Log.Info("started", "region", r.region.Name, "address", listener.Address())
+	return errors.Join(r.serve(ctx, listener), r.node.Close())
+}
+
+func (r *relay) serve(ctx context.Context, listener *port.Port) error {
+	r.node.Exchange.SetPeers(r.peers())
+	senders := len(r.region.Relays)
+	r.node.Exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
+	r.apply(r.watcher.Current())
+	listener.Ready = r.node.Ready
+	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return listener.Serve(ctx) })
+	tasks.Go(func() error { return r.node.Run(ctx) })
+	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
+	return tasks.Wait()
+}
+
+// apply puts in force the parts of a configuration that may change.
+func (r *relay) apply(cluster *config.Config) {
+	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
+	r.node.Replica.SetWeights(cluster.Weights())
+}
+
+func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logger) regional.Options {
+	cluster := r.watcher.Current()
+	holders := func(p partition.ID) []string {
+		pair := cluster.RelaysOf(r.region, p)
+		return []string{pair[0].Name, pair[1].Name}
+	}
+	return regional.Options{
+		Replica: replica.Options{
+			Self: replica.Identity{
+				Cluster: cluster.Fingerprint(), Name: r.self.Name, Site: r.region.Name, Address: r.self.Address,
+				Role: replica.Relay, Incarnation: rand.Uint64(),
+			},
+			Partitions: cluster.Partitions,
+			Target:     cluster.Staleness.Target,
+			Bound:      cluster.Staleness.Bound,
+			Policy:     cluster.Feeds.Policy,
+			Delta:      cluster.Feeds.Delta,
+			BaseMemory: cluster.Feeds.BaseMemory,
+			AuditEvery: cluster.Feeds.AuditEvery,
+			Relays:     holders,
+			Route: func(_ partition.ID, offering []string, _ bool) string {
+				if slices.Contains(offering, cluster.Origin.Site) {
+					return cluster.Origin.Site
+				}
+				return ""
+			},
+			Log: log,
+		},
+		Holds: slices.DeleteFunc(partition.All(cluster.Partitions), func(p partition.ID) bool {
+			return !slices.Contains(holders(p), r.self.Name)
+		}),
+		Folder: folder,
+		Owner: disk.Identity{
+			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
+		},
+		Port: listener,
+	}
+}
+
+// peers lists whom the relay dials: every origin node, and the relays of its
+// own and linked regions. Of two relays the one with the lower name dials.
+func (r *relay) peers() []link.Remote {
+	cluster := r.watcher.Current()
+	var peers []link.Remote
+	for _, node := range cluster.Origin.Nodes {
+		peers = append(peers, link.Remote{Name: node.Name, Site: cluster.Origin.Site, Address: node.Address})
+	}
+	budgets := cluster.Budgets(r.region.Name)
+	for _, region := range cluster.Regions {
+		if _, linked := budgets[region.Name]; !linked && region.Name != r.region.Name {
+			continue
+		}
+		for _, node := range region.Relays {
+			if r.self.Name < node.Name {
+				peers = append(peers, link.Remote{Name: node.Name, Site: region.Name, Address: node.Address})
+			}
+		}
+	}
+	return peers
+}
+
+// Describe tells hosts and clients the shape of the cluster.
+func (r *relay) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	return r.watcher.Current().Describe(r.self.Name), nil
+}
