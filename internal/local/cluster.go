@@ -70,7 +70,7 @@ func Start(plan Plan) (*Cluster, error) {
 
 func (c *Cluster) layOut() (failure error) {
 	node := func(role, name, region string, arguments ...string) *Process {
-		address, err := freeAddress()
+		address, err := FreeAddress()
 		failure = errors.Join(failure, err)
 		data := filepath.Join(c.plan.Folder, name)
 		p := c.add(name, slices.Concat([]string{role, "--name", name, "--data", data, "--listen", address}, arguments))

@@ -17,9 +17,9 @@ var (
 	portsTried atomic.Int64
 )
 
-// freeAddress returns a loopback address that nothing listens on, and that
+// FreeAddress returns a loopback address that nothing listens on, and that
 // this process has not handed out lately.
-func freeAddress() (string, error) {
+func FreeAddress() (string, error) {
 	for range 1000 {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+int(portsTried.Add(1)))%portCount)
 		// Probing by listening would leak the socket into a child being forked just then.
