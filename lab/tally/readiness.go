@@ -22,17 +22,19 @@ type Readiness struct {
 type Outage struct {
 	From time.Duration `json:"from_ns"`
 	To   time.Duration `json:"to_ns"`
+	// Reason is why the first probe failed.
+	Reason string `json:"reason"`
 }
 
 // Probed notes the outcome of a probe. A host's probes must not overlap.
-func (r *Result) Probed(region, host string, sent, received time.Duration, ready bool) {
+func (r *Result) Probed(region, host string, sent, received time.Duration, failure error) {
 	h := entry(r.Readiness, host)
 	h.Region, h.Retired = region, false
-	if ready {
+	if failure == nil {
 		h.Answered++
 		h.endOutage(received)
 	} else if h.ReadyAt(Forever - 1) {
-		h.Outages = append(h.Outages, Outage{From: sent, To: Forever})
+		h.Outages = append(h.Outages, Outage{From: sent, To: Forever, Reason: failure.Error()})
 	}
 }
 

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	// scanSilence is for how much real time a scan may bring nothing.
 	scanSilence = 10 * time.Second
 )
+
+var errUnserved = errors.New("the host said that it was ready, and then did not serve")
 
 // host keeps its name and number through restarts, lost disks and new addresses.
 type host struct {
@@ -136,16 +139,18 @@ func (t *Traffic) probeHost(ctx context.Context, m member, rows []int) {
 	defer m.probing.Store(false)
 	sent := t.now()
 	call, cancel := context.WithTimeout(ctx, lookupTimeout)
-	ready := m.Ready(call) == nil
+	failure := m.Ready(call)
 	cancel()
 	for _, rows := range t.batches(rows, workload.LookupRows) {
 		for _, answer := range t.lookUp(ctx, m.asker(tally.Sample), rows) {
-			ready = ready && !answer.Failed
+			if answer.Failed && failure == nil {
+				failure = errUnserved
+			}
 		}
 	}
 	t.update(func(r *tally.Result) {
 		if m.client != nil && ctx.Err() == nil {
-			r.Probed(m.region, m.name, sent, t.now(), ready)
+			r.Probed(m.region, m.name, sent, t.now(), failure)
 		}
 	})
 }

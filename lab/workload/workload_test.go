@@ -75,11 +75,11 @@ func TestChurnIsAsPublished(t *testing.T) {
 		seconds, windows int
 		want             float64
 	}{
-		{"reference", 1, 200, 0.0020}, {"reference", 60, 4, 0.06}, {"reference", 600, 1, 0.31}, {"reference", 1800, 1, 0.57},
+		{"reference", 1, 400, 0.0020}, {"reference", 60, 4, 0.06}, {"reference", 600, 1, 0.31}, {"reference", 1800, 1, 0.57},
 		{"no-skew", 60, 4, 0.06}, {"no-skew", 600, 1, 1 - math.Pow(0.94, 10)},
 		{"ekko", 3600, 4, 0.0308}, {"quickupdate", 600, 1, 0.58}, {"trending", 60, 4, 0.06},
 	} {
-		got := churn(narrow(t, c.workload, 100_000, Slice{}), c.seconds, c.windows)
+		got := churn(narrow(t, c.workload, 50_000, Slice{}), c.seconds, c.windows)
 		near(t, c.workload+" churn in "+(time.Duration(c.seconds)*time.Second).String(), got, c.want, 0.03)
 	}
 }

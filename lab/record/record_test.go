@@ -1,0 +1,179 @@
+package record
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+// story tells what happens to one row. Times are in seconds, and the bound is 100.
+type story struct {
+	*testing.T
+	record *Record
+}
+
+func newStory(t *testing.T) story {
+	return story{t, New(1, Options{Bound: 100 * time.Second, Error: func(int, []byte) float64 { return 1 }})}
+}
+
+func seconds(n int) time.Duration { return time.Duration(n) * time.Second }
+
+func bytesOf(value string) []byte {
+	if value == "" {
+		return nil
+	}
+	return []byte(value)
+}
+
+func (s story) send(at int, value string) {
+	s.record.HandOver(0, seconds(at))
+	if !s.record.Send(0, bytesOf(value), seconds(at)) {
+		s.Fatal("the row is in flight")
+	}
+}
+
+func (s story) settle(at int, version uint64) []Verdict {
+	verdicts, err := s.record.Settle(0, version, seconds(at))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return verdicts
+}
+
+// publish sends a value, or "" for a delete. Version zero is a timeout.
+func (s story) publish(at int, value string, version uint64) {
+	s.send(at, value)
+	s.settle(at, version)
+}
+
+func answer(host uint32, sent, received int, value string, version uint64) Answer {
+	return Answer{Host: host, Version: version, Value: bytesOf(value), Sent: seconds(sent), Received: seconds(received)}
+}
+
+func (s story) expect(a Answer, staleness int, broken ...tally.Promise) {
+	s.Helper()
+	verdict, judged := s.record.Check(a)
+	if !judged {
+		s.Fatal("the answer was not judged")
+	}
+	s.expectVerdict(verdict, staleness, broken...)
+}
+
+func (s story) expectVerdict(v Verdict, staleness int, broken ...tally.Promise) {
+	s.Helper()
+	same := slices.EqualFunc(v.Broken, broken, func(b Breach, p tally.Promise) bool { return b.Promise == p })
+	if v.Staleness != seconds(staleness) || !same {
+		s.Errorf("stale by %v and broke %v, want %ds and %v", v.Staleness, v.Broken, staleness, broken)
+	}
+}
+
+func TestStalenessRunsFromTheFirstNewerValue(t *testing.T) {
+	s := newStory(t)
+	s.publish(10, "a", 1)
+	s.record.HandOver(0, seconds(15)) // This value is overtaken before it can be sent.
+	s.publish(20, "b", 2)
+	s.publish(30, "c", 3)
+	s.expect(answer(1, 40, 41, "", 0), 31)
+	s.expect(answer(2, 40, 41, "a", 1), 26)
+	s.expect(answer(3, 40, 41, "b", 2), 11)
+	s.expect(answer(4, 40, 41, "c", 3), 0)
+	s.expect(answer(5, 28, 29, "b", 2), 0)
+}
+
+func TestTheBoundRunsFromPublication(t *testing.T) {
+	s := newStory(t)
+	s.publish(0, "a", 1)
+	s.send(10, "b")
+	s.settle(50, 2)
+	s.expect(answer(1, 150, 170, "a", 1), 160)
+	s.expect(answer(1, 151, 151, "a", 1), 141, tally.Fresh)
+}
+
+func TestNotFoundIsTrueOverASpanOfVersions(t *testing.T) {
+	s := newStory(t)
+	s.publish(10, "a", 10)
+	s.publish(20, "", 20)
+	s.publish(30, "b", 30)
+	for version, staleness := range map[uint64]int{0: 30, 9: 30, 20: 10, 29: 10} {
+		s.expect(answer(uint32(version), 40, 40, "", version), staleness)
+	}
+	for _, version := range []uint64{10, 19, 30, 99} {
+		s.expect(answer(uint32(version), 40, 40, "", version), 900, tally.Published)
+	}
+	s.expect(answer(1, 40, 40, "a", 11), 900, tally.Published)
+}
+
+func TestOnlyOrderedLookupsOnOneHostAreCompared(t *testing.T) {
+	s := newStory(t)
+	for version, value := range []string{"a", "b", "c"} {
+		s.publish(0, value, uint64(version+1))
+	}
+	s.expect(answer(1, 1, 2, "b", 2), 2)
+	s.expect(answer(1, 3, 5, "c", 3), 0)
+	s.expect(answer(2, 6, 7, "a", 1), 7)
+	s.expect(answer(1, 4, 7, "b", 2), 7)
+	s.expect(answer(1, 4, 7, "a", 1), 7, tally.Forward)
+	s.expect(answer(1, 6, 7, "b", 2), 7, tally.Forward)
+}
+
+func TestAnAnswerMayOvertakeItsAcknowledgement(t *testing.T) {
+	s := newStory(t)
+	s.send(10, "a")
+	for host, a := range []Answer{answer(0, 11, 12, "a", 5), answer(1, 11, 12, "a", 6), answer(2, 11, 12, "", 4), answer(3, 11, 12, "", 5)} {
+		if _, judged := s.record.Check(a); judged {
+			t.Fatalf("host %d was judged before the acknowledgement", host)
+		}
+	}
+	verdicts := s.settle(60, 5)
+	s.expectVerdict(verdicts[0], 0)
+	s.expectVerdict(verdicts[1], 900, tally.Published)
+	s.expectVerdict(verdicts[2], 2)
+	s.expectVerdict(verdicts[3], 900, tally.Published)
+	// A host had the value at 12, so it was published by then and not only at 60.
+	s.expect(answer(2, 113, 113, "", 4), 103, tally.Fresh)
+}
+
+func TestATimedOutPublishBindsOnceItIsSeen(t *testing.T) {
+	s := newStory(t)
+	s.publish(0, "a", 10)
+	s.publish(10, "b", 0)
+	s.expect(answer(1, 500, 500, "a", 10), 490)
+	s.expect(answer(2, 500, 500, "b", 10), 900, tally.Published)
+	s.expect(answer(3, 500, 500, "b", 15), 0)
+	s.expect(answer(4, 500, 500, "b", 16), 900, tally.Published)
+	s.expect(answer(1, 601, 601, "a", 10), 591, tally.Fresh)
+}
+
+func TestATimedOutPublishMayNotLandAfterALaterOne(t *testing.T) {
+	s := newStory(t)
+	s.publish(10, "a", 0)
+	s.publish(20, "b", 20)
+	s.expect(answer(1, 30, 30, "a", 21), 900, tally.Published)
+	s.expect(answer(2, 30, 30, "a", 19), 10)
+}
+
+func TestARetryDoesNotMakeItsFirstTryStale(t *testing.T) {
+	s := newStory(t)
+	s.publish(10, "a", 0)
+	s.record.Send(0, []byte("a"), seconds(20))
+	s.settle(20, 20)
+	s.expect(answer(1, 30, 30, "a", 10), 0)
+	if s.record.IsLast(0, 10, []byte("a")) || !s.record.IsLast(0, 20, []byte("a")) {
+		t.Error("only the retry is the last state")
+	}
+}
+
+func TestHistoryIsBoundedAndWhatItForgotIsTooOld(t *testing.T) {
+	s := newStory(t)
+	for at := 1; at <= 10_000; at++ {
+		s.publish(at, "a", uint64(at))
+		s.expect(answer(1, at, at, "a", uint64(at)), 0)
+	}
+	if h := &s.record.rows[0]; len(h.states) > 500 || len(h.sightings) > keptSightings {
+		t.Errorf("%d states and %d sightings are kept", len(h.states), len(h.sightings))
+	}
+	s.expect(answer(2, 10_000, 10_000, "a", 9_899), 100)
+	s.expect(answer(3, 10_000, 10_000, "a", 5), 900, tally.Fresh)
+}
