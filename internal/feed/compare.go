@@ -29,6 +29,9 @@ type comparison struct {
 	// todo is a stack, so that narrow ranges go first and it stays small.
 	todo       []stretch
 	unanswered int
+	// unseen is the newest of the waiting rows whose old value an audit could
+	// not check, having no base. The audit is over only when they have been replaced.
+	unseen row.Version
 }
 
 // stretch is consecutive ranges of one table: prefixes from next, below end.
@@ -164,11 +167,7 @@ func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, curre
 		return false
 	}
 	if c.values {
-		// An audit runs while rows flow, so a listing may be out of date, and
-		// the frontier has been promised. It only sends again; a row that is
-		// waiting will be sent anyway.
-		_, waiting := f.backlog.find(ref)
-		return !waiting && theirs.version <= current.Version
+		return c.audited(now, f, ref, current, theirs)
 	}
 	if theirs.version >= current.Version {
 		f.delivered(now, ref, theirs)
@@ -176,4 +175,18 @@ func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, curre
 	}
 	f.believe(now, ref, theirs, c.above)
 	return current.Version <= c.above
+}
+
+// audited is correct for an audit. That runs while rows flow, so the listing
+// may be out of date, and the most it can do is to send a row again.
+func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
+	if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.lacks[ticket].base == 0 {
+		c.unseen = max(c.unseen, current.Version)
+		return false
+	}
+	if theirs.version > current.Version {
+		return false
+	}
+	f.delivered(now, ref, scope{}.holding(current))
+	return true
 }

@@ -70,7 +70,7 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 }
 
 // mend applies a row that this copy should have had already. It bypasses the
-// feeds, whose receivers would ignore it; an audit of each must follow.
+// feeds, whose receivers would ignore it; their own audits follow this one.
 //
 // A sender that is below the horizon may not know that the row was deleted.
 func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) {

@@ -75,7 +75,7 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 		return nil
 	case *wire.Message_Audited:
 		c.audits++
-		c.audit(in.peer) // this copy is now known to be right, so it can vouch for others
+		c.audit(in.peer) // not before: a copy that is part mended would spread the rest
 		return nil
 	case *wire.Message_Progress:
 		if incarnation != c.options.Self.Incarnation {
@@ -90,6 +90,9 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 	if err != nil {
 		return err
 	}
+	if found := c.partition.Mended - mended; found > 0 {
+		c.log.Warn("mended rows that had diverged", "from", in.peer.remote.Name, "rows", found)
+	}
 	switch {
 	case reply != nil:
 		in.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
@@ -97,9 +100,6 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 		c.dropShunned()
 	case message.GetProgress() != nil:
 		c.advanced(context.Now, in)
-	case c.partition.Mended != mended:
-		c.log.Warn("mended rows that had diverged", "from", in.peer.remote.Name, "rows", c.partition.Mended-mended)
-		c.audit(in.peer)
 	case c.partition.Changed != changed:
 		c.notifyAll()
 	}

@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/replica"
+)
+
+// silence is how long an end waits for a frame before it hangs up.
+const silence = 2 * time.Second
+
+// network keeps each pair of nodes that should talk connected, as far as faults allow.
+type network struct {
+	connections []*connection
+	// cuts counts the faults that stop bytes from one site or node to another.
+	cuts map[[2]string]int
+	// rate is the bytes a second of each connection between sites, each way.
+	rate float64
+	// crossed counts the bytes that left the training site.
+	crossed int
+}
+
+func newNetwork(random *rand.Rand) network {
+	return network{cuts: map[[2]string]int{}, rate: pick(random, 1500.0, 3000, 20_000)}
+}
+
+type connection struct {
+	ends  [2]end
+	delay time.Duration
+}
+
+type end struct {
+	node *node
+	// peer is nil once this end has hung up.
+	peer   *replica.Peer
+	inbox  []frame
+	heard  time.Duration
+	credit float64
+}
+
+// frame with no bytes is a reset.
+type frame struct {
+	bytes   []byte
+	arrives time.Duration
+}
+
+// dials says which end opens a connection, as the processes do.
+func (w *world) dials(a, b *node) bool {
+	switch a.Role {
+	case replica.Host:
+		return b.Role == replica.Relay && a.Site == b.Site
+	case replica.Relay:
+		return b.Role == replica.Origin || b.Role == replica.Relay && a.Name < b.Name && (a.Site == b.Site || w.mesh)
+	}
+	return false
+}
+
+func (w *world) blocked(from, to *node) bool {
+	return len(w.cuts) > 0 && w.cuts[[2]string{from.Site, to.Site}]+w.cuts[[2]string{from.Name, to.Name}] > 0
+}
+
+func (w *world) stepNetwork() {
+	w.connections = slices.DeleteFunc(w.connections, func(c *connection) bool { return c.ends[0].peer == nil && c.ends[1].peer == nil })
+	if w.now%(5*step) == 0 {
+		w.dial()
+	}
+	w.random.Shuffle(len(w.connections), func(i, j int) { w.connections[i], w.connections[j] = w.connections[j], w.connections[i] })
+	for _, c := range w.connections {
+		for i := range c.ends {
+			w.deliver(c, i, math.MaxInt)
+			w.transmit(c, i)
+		}
+	}
+}
+
+// dial connects pairs whose dialling end has hung up. The other end may not have noticed yet.
+func (w *world) dial() {
+	open := map[[2]*node]bool{}
+	for _, c := range w.connections {
+		if c.ends[0].peer != nil {
+			open[[2]*node{c.ends[0].node, c.ends[1].node}] = true
+		}
+	}
+	for _, a := range w.nodes {
+		for _, b := range w.nodes {
+			if w.dials(a, b) && !open[[2]*node{a, b}] && a.running() && b.running() && !w.blocked(a, b) && !w.blocked(b, a) {
+				c := &connection{}
+				if a.Site != b.Site {
+					c.delay = w.between(0, 3*step)
+				}
+				for i, pair := range [2][2]*node{{a, b}, {b, a}} {
+					peer := pair[0].replica.Connect(w.clock(pair[0]), pair[1].Identity, func() {})
+					c.ends[i] = end{node: pair[0], peer: peer, heard: w.now}
+				}
+				w.connections = append(w.connections, c)
+			}
+		}
+	}
+}
+
+func (w *world) transmit(c *connection, i int) {
+	from, to := &c.ends[i], &c.ends[1-i]
+	if from.peer == nil || !from.node.running() {
+		return
+	}
+	rate := math.Inf(1)
+	if from.node.Site != to.node.Site {
+		rate = w.rate
+	}
+	for from.credit = min(from.credit, 0) + rate*step.Seconds(); from.credit > 0; {
+		bytes := from.peer.Next(w.clock(from.node), nil, rate)
+		if len(bytes) == 0 {
+			return
+		}
+		if len(bytes) > replica.MaxFrame {
+			w.fatalf("%s made a frame of %d bytes", from.node.Name, len(bytes))
+		}
+		if from.node.Site == home {
+			w.crossed += len(bytes)
+		}
+		from.credit -= float64(len(bytes))
+		to.inbox = append(to.inbox, frame{bytes, w.now + c.delay})
+	}
+}
+
+func (w *world) deliver(c *connection, i, most int) {
+	to, from := &c.ends[i], &c.ends[1-i]
+	if to.peer == nil || !to.node.running() {
+		return
+	}
+	for ; most > 0 && len(to.inbox) > 0 && to.inbox[0].arrives <= w.now && !w.blocked(from.node, to.node); most-- {
+		next := to.inbox[0]
+		to.inbox, to.heard = to.inbox[1:], w.now
+		if next.bytes == nil {
+			w.hangUp(c, i, false)
+			return
+		}
+		if err := to.peer.Receive(w.clock(to.node), next.bytes); err != nil {
+			w.fatalf("%s: %v", to.node.Name, err)
+		}
+	}
+	// A frame's time on a slow link is not silence.
+	if w.now-to.heard > silence && (from.credit >= 0 || from.peer == nil || w.blocked(from.node, to.node) || w.now-to.heard > 4*silence) {
+		w.hangUp(c, i, true)
+	}
+}
+
+// hangUp closes one end. Some of what it sent may still arrive.
+func (w *world) hangUp(c *connection, i int, reset bool) {
+	if c.ends[i].peer == nil {
+		return
+	}
+	c.ends[i].peer.Close()
+	c.ends[i].peer = nil
+	other := &c.ends[1-i]
+	other.inbox = other.inbox[:w.random.IntN(len(other.inbox)+1)]
+	if reset {
+		other.inbox = append(other.inbox, frame{arrives: w.now + c.delay})
+	}
+}

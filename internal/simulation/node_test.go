@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/checkpoint"
+	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// node is a machine. Its replica is nil while it is down.
+type node struct {
+	replica.Identity
+	replica *replica.Node
+	paused  bool
+	disk    *disk.Memory
+	// images is copies of the disk from earlier times.
+	images []*disk.Memory
+	// A node's clock starts anywhere, and runs a little fast or slow.
+	offset time.Duration
+	drift  float64
+	member
+}
+
+func (n *node) running() bool { return n.replica != nil && !n.paused }
+
+func (w *world) clock(n *node) time.Duration {
+	return n.offset + w.now + time.Duration(float64(w.now)*n.drift)
+}
+
+func (w *world) start(n *node) {
+	if n.replica != nil {
+		return
+	}
+	n.Incarnation, n.paused, n.member = w.random.Uint64(), false, member{}
+	n.offset, n.drift = w.between(0, 100*time.Hour), (w.random.Float64()-0.5)/2000
+	options := w.options
+	options.Self, options.Log, options.Route = n.Identity, w.logger(n), w.route
+	options.Relays = func(p partition.ID) []string {
+		return []string{fmt.Sprintf("%s-relay-%d", n.Site, p%2), fmt.Sprintf("%s-relay-%d", n.Site, (p+1)%2)}
+	}
+	if n.Role == replica.Origin {
+		options.Regions = w.regions
+	}
+	n.replica = replica.New(w.clock(n), options)
+	for _, p := range partition.All(partitions) {
+		held := n.replica.Hold(w.clock(n), p)
+		err := checkpoint.Read(n.disk, fileOf(p), "", func(r io.Reader) error { return held.Load(w.clock(n), r) })
+		w.logf("%s starts, partition %d: %v", n.Name, p, err)
+	}
+}
+
+func (w *world) stop(n *node) {
+	if n.replica == nil {
+		return
+	}
+	for _, c := range w.connections {
+		for i := range c.ends {
+			if c.ends[i].node == n {
+				w.hangUp(c, i, w.chance(0.7))
+			}
+		}
+	}
+	n.replica.Close()
+	n.replica, n.disk = nil, n.disk.Crash(w.random)
+}
+
+func fileOf(p partition.ID) string { return fmt.Sprint("partition-", p) }
+
+func (w *world) maybeSave(n *node) {
+	if !w.chance(0.01) {
+		return
+	}
+	p := partition.ID(w.random.IntN(partitions))
+	held := n.replica.Copy(p)
+	var frontier row.Version
+	err := checkpoint.Write(n.disk, fileOf(p), "", func(file io.Writer) (err error) {
+		frontier, err = held.Save(meanwhile{file, func() { w.stir(n) }})
+		return err
+	})
+	if err == nil {
+		held.Saved(frontier)
+	}
+	if w.chance(0.2) {
+		n.images = append(n.images, n.disk.Clone())
+	}
+}
+
+// stir lets rows arrive in the middle of a checkpoint.
+func (w *world) stir(n *node) {
+	if n.Role == replica.Origin {
+		w.applyLog(n, n.applied+1)
+		return
+	}
+	for _, c := range w.connections {
+		for i := range c.ends {
+			if c.ends[i].node == n {
+				w.deliver(c, i, 1)
+			}
+		}
+	}
+}
+
+// meanwhile does something else before each write.
+type meanwhile struct {
+	io.Writer
+	do func()
+}
+
+func (m meanwhile) Write(data []byte) (int, error) {
+	m.do()
+	return m.Writer.Write(data)
+}

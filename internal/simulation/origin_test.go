@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// origin is what Raft guarantees to the copies above it.
+type origin struct {
+	log     []entry
+	version row.Version
+	// leader is the member that a quorum follows, or nil.
+	leader *node
+	// wallClock is the leader's, which may jump.
+	wallClock time.Time
+}
+
+// entry is a publish, or a note for one partition.
+type entry struct {
+	version row.Version
+	writes  [partitions][]replica.Write
+	note    []byte
+	noteFor partition.ID
+}
+
+// member is one origin node's place in the log.
+type member struct {
+	applied int
+	// isolated: it hears nothing of the log, and if it led, believes that it still does.
+	isolated bool
+}
+
+func (n *node) following() bool { return n.running() && !n.isolated }
+
+func (w *world) stepOrigin() {
+	w.wallClock = w.wallClock.Add(step)
+	members := w.withRole(replica.Origin)
+	if w.leader != nil && !w.leader.following() {
+		w.leader = nil
+	}
+	if candidate := pick(w.random, members...); w.leader == nil && candidate.following() && w.chance(0.2) {
+		w.elect(candidate)
+	}
+	for _, n := range members {
+		if n.following() && (n == w.leader || w.chance(0.5)) {
+			w.follow(n)
+		}
+	}
+}
+
+func (w *world) elect(n *node) {
+	w.logf("%s leads", n.Name)
+	w.applyLog(n, len(w.log))
+	w.leader = n
+}
+
+func (w *world) follow(n *node) {
+	now := w.clock(n)
+	for _, p := range partition.All(partitions) {
+		held := n.replica.Copy(p)
+		held.SetLeading(now, n == w.leader)
+		if w.leader != nil {
+			held.Confirm(w.version, now)
+		}
+		if note := held.TakeNote(); note != nil && n == w.leader && w.chance(0.98) {
+			w.log = append(w.log, entry{note: note, noteFor: p})
+		}
+	}
+	w.applyLog(n, len(w.log))
+}
+
+func (w *world) applyLog(n *node, end int) {
+	for ; n.applied < min(end, len(w.log)); n.applied++ {
+		e := &w.log[n.applied]
+		if e.note != nil {
+			n.replica.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
+			continue
+		}
+		for p, writes := range e.writes {
+			n.replica.Copy(partition.ID(p)).Commit(w.clock(n), e.version, writes)
+		}
+	}
+}
+
+// publish commits the next state of each of some rows.
+func (w *world) publish(rows []*history) {
+	if w.leader == nil {
+		return
+	}
+	w.version = w.version.Next(w.wallClock)
+	e := entry{version: w.version}
+	for _, h := range rows {
+		if h.newest().version != w.version {
+			value := h.change(w.random, w.version, w.now)
+			e.writes[h.partition] = append(e.writes[h.partition], replica.Write{Table: h.table, Key: h.key, Value: value})
+		}
+	}
+	w.log = append(w.log, e)
+}
+
+// train publishes a few rows, mostly hot ones, and now and then a burst.
+func (w *world) train() {
+	count := w.random.IntN(5)
+	if w.chance(0.005) {
+		count = len(w.rows)
+	}
+	rows := make([]*history, count)
+	for i := range rows {
+		rows[i] = w.rows[w.random.IntN(1+w.random.IntN(len(w.rows)))]
+	}
+	w.publish(rows)
+}

@@ -1,0 +1,168 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/weight"
+)
+
+// record is all that was published and served.
+type record struct {
+	rows []*history
+	// answers counts the rows that hosts served.
+	answers int
+	// unchecked is a node in which a test has planted wrong rows.
+	unchecked *node
+}
+
+// history is one row's published states. The first is its not existing yet.
+type history struct {
+	table     row.Table
+	key       row.Key
+	partition partition.ID
+	weights   []float32
+	states    []state
+	// deletes is the chance that a change is a delete.
+	deletes float64
+	// served is the highest version that each host has answered with.
+	served map[*node]row.Version
+}
+
+type state struct {
+	version   row.Version
+	value     []byte
+	published time.Duration
+}
+
+func newRecord(random *rand.Rand) (r record) {
+	deletes := pick(random, 0, 0.1, 0.5)
+	add := func(table row.Table, rows, weights int) {
+		for id := range rows {
+			key := table.Key(uint64(id))
+			r.rows = append(r.rows, &history{
+				table: table, key: key, partition: partition.Of(key, partitions), deletes: deletes,
+				weights: make([]float32, weights), states: []state{{}}, served: map[*node]row.Version{},
+			})
+		}
+	}
+	add(row.NewTable("items", row.FP16, 16), pick(random, 20, 200, 600), 16)
+	add(row.NewTable("users", pick(random, row.FP32, row.BF16, row.Int8), 4), 20, 4)
+	random.Shuffle(len(r.rows), func(i, j int) { r.rows[i], r.rows[j] = r.rows[j], r.rows[i] })
+	add(row.NewTable("layers", row.FP32, 0), 2, pick(random, 8, 2000))
+	return r
+}
+
+func (h *history) String() string { return fmt.Sprintf("row %d of %v", h.table.ID(h.key), h.table) }
+
+func (h *history) newest() state { return h.states[len(h.states)-1] }
+
+// at returns the position of the state that held at a version.
+func (h *history) at(version row.Version) int {
+	return sort.Search(len(h.states), func(i int) bool { return h.states[i].version > version }) - 1
+}
+
+func (h *history) change(random *rand.Rand, version row.Version, now time.Duration) []byte {
+	next := state{version: version, published: now}
+	if random.Float64() >= h.deletes {
+		for i := range h.weights {
+			h.weights[i] += float32(random.NormFloat64()) / float32(len(h.states)*len(h.states))
+		}
+		next.value = weight.Pack(nil, h.table.Format(), h.weights)
+	}
+	h.states = append(h.states, next)
+	return next.value
+}
+
+// check looks at a few rows on every node.
+func (w *world) check() {
+	for _, n := range w.nodes {
+		if !n.running() || n == w.unchecked {
+			continue
+		}
+		copies := n.replica.Status(w.clock(n)).Copies
+		for range 4 {
+			h := pick(w.random, w.rows...)
+			w.checkHeld(n, h, copies[h.partition].Frontier)
+			if n.Role == replica.Host {
+				w.checkServed(n, h)
+			}
+		}
+	}
+}
+
+// read returns a node's state of a row, and its position in the history.
+// It fails unless that state was published.
+func (w *world) read(n *node, h *history) (held row.Row, position int) {
+	n.replica.Copy(h.partition).Read(h.table, []row.Key{h.key}, func(_ int, r row.Row) {
+		held, held.Value = r, slices.Clone(r.Value)
+	})
+	position = h.at(held.Version)
+	published := h.states[position]
+	if held.Version > w.version || !bytes.Equal(held.Value, published.value) || !held.Deleted() && held.Version != published.version {
+		w.fatalf("%s has a value of %v at version %d that was never published (deleted: %v)", n.Name, h, held.Version, held.Deleted())
+	}
+	return held, position
+}
+
+// checkHeld holds every role to its frontier, which finds a hole long before a client could.
+func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
+	if held, position := w.read(n, h); position < h.at(frontier) {
+		w.fatalf("%s claims frontier %d, but has %v at %d and lacks %d", n.Name, frontier, h, held.Version, h.states[position+1].version)
+	}
+}
+
+func (w *world) checkServed(n *node, h *history) {
+	clock := func() time.Duration { return w.clock(n) }
+	if n.replica.Copy(h.partition).Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+		return
+	}
+	w.answers++
+	held, position := w.read(n, h)
+	if held.Version < h.served[n] {
+		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
+	}
+	h.served[n] = held.Version
+	if position+1 < len(h.states) && w.now-h.states[position+1].published > bound {
+		w.fatalf("%s served %v when it was %v stale", n.Name, h, w.now-h.states[position+1].published)
+	}
+}
+
+// serveAll has a host answer for every row, so that any step back will show.
+func (w *world) serveAll(n *node) {
+	for _, h := range w.rows {
+		w.checkServed(n, h)
+	}
+}
+
+// unconverged says what keeps the cluster from being level and ready, or "".
+func (w *world) unconverged() string {
+	for _, n := range w.nodes {
+		if n.Role != replica.Origin {
+			if err := n.replica.Ready(w.clock(n)); err != nil {
+				return fmt.Sprintf("%s: %v", n.Name, err)
+			}
+		}
+		for _, h := range w.rows {
+			if held, position := w.read(n, h); position != len(h.states)-1 {
+				return fmt.Sprintf("%s has %v at %d, not %d", n.Name, h, held.Version, h.newest().version)
+			}
+		}
+	}
+	return ""
+}
+
+func (w *world) converge() {
+	for deadline := w.now + 20*bound; w.unconverged() != ""; w.run(10 * step) {
+		if w.now > deadline {
+			w.fatalf("no convergence: %s", w.unconverged())
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/checkpoint"
+	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/rowset"
+)
+
+// These scenarios check what faults may cost. TestFaults checks what they may not.
+
+// eachLoaded runs a scenario on several clusters that hold a full model, and are level.
+func eachLoaded(t *testing.T, scenario func(w *world)) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := newWorld(t, seed)
+		w.run(time.Second)
+		w.publish(w.rows)
+		w.run(target, w.train)
+		w.converge()
+		w.run(target)
+		scenario(w)
+	}
+}
+
+// beyondIdle returns how many more bytes leave the training site during an action than in as much quiet time.
+func (w *world) beyondIdle(action func()) int {
+	bytes, start := w.crossed, w.now
+	action()
+	busy := w.crossed - bytes
+	w.run(w.now - start)
+	return 2*busy - (w.crossed - bytes)
+}
+
+func (w *world) wipe(name string) {
+	n := w.named(name)
+	w.stop(n)
+	n.disk = disk.NewMemory()
+	w.start(n)
+}
+
+func TestLostRelaysAreRefilledFromAHost(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		model := 0
+		for _, h := range w.rows {
+			model += len(h.newest().value)
+		}
+		extra := w.beyondIdle(func() {
+			w.wipe("east-relay-0")
+			w.wipe("east-relay-1")
+			w.converge()
+			w.run(target)
+		})
+		if extra > max(model/10, 200) {
+			w.fatalf("%d more bytes crossed, for a model of %d", extra, model)
+		}
+	})
+}
+
+func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		w.cutFor([2]string{home, "east"}, bound)
+		for _, region := range w.regions[1:] {
+			w.cutFor([2]string{region, "east"}, bound)
+		}
+		w.wipe("east-host-0")
+		w.run(time.Second)
+		if host := w.named("east-host-0"); host.replica.Ready(w.clock(host)) != nil {
+			w.fatalf("%v", host.replica.Ready(w.clock(host)))
+		}
+	})
+}
+
+func TestSilenceIsNotFreshnessAndIdlenessIsNotStaleness(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		host := w.named("east-host-0")
+		w.run(3*bound, func() {
+			if err := host.replica.Ready(w.clock(host)); err != nil {
+				w.fatalf("with an idle trainer: %v", err)
+			}
+		})
+		for _, member := range w.withRole(replica.Origin) {
+			member.isolated = true // the leader stays connected, but nothing confirms it
+		}
+		w.run(bound)
+		var refusal *replica.NotReady
+		if err := host.replica.Ready(w.clock(host)); !errors.As(err, &refusal) || refusal.Reason != replica.Stale {
+			w.fatalf("with a deposed leader: %v", err)
+		}
+	})
+}
+
+func TestTombstonesAndBasesDoNotPileUp(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		for _, h := range w.rows {
+			h.deletes = 1
+		}
+		w.publish(w.rows)
+		w.run(10*bound, func() { w.publish(nil) })
+		for _, n := range w.nodes {
+			status := n.replica.Status(w.clock(n))
+			for _, held := range status.Copies {
+				// A follower that missed a note keeps a base until the tombstone goes.
+				if held.Rows+held.Tombstones > 0 || status.BaseBytes > 0 {
+					w.fatalf("%s keeps %d rows, %d tombstones and %d bytes of bases", n.Name, held.Rows, held.Tombstones, status.BaseBytes)
+				}
+			}
+		}
+	})
+}
+
+func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
+	for _, name := range []string{"east-host-1", "east-relay-0", "east-relay-1"} {
+		t.Run(name, func(t *testing.T) {
+			eachLoaded(t, func(w *world) {
+				n := w.named(name)
+				planted := w.diverge(n)
+				w.unchecked = n
+				w.run(target)
+				w.leader.replica.Verify(w.clock(w.leader))
+				w.run(10 * bound)
+				w.unchecked = nil
+				w.converge()
+				if mended := n.replica.Status(w.clock(n)).Copies[0].Mended; mended != planted {
+					w.fatalf("%d rows were mended, of %d", mended, planted)
+				}
+			})
+		})
+	}
+}
+
+// diverge restarts a node from a checkpoint that has good checksums, but in
+// which rows are changed, missing and made up. It returns how many.
+func (w *world) diverge(n *node) (planted int) {
+	var snapshot bytes.Buffer
+	_, err := n.replica.Copy(0).Save(&snapshot)
+	rows, loadErr := rowset.Load(&snapshot)
+	if err = errors.Join(err, loadErr); err != nil {
+		w.fatalf("%v", err)
+	}
+	defer rows.Close()
+	for _, table := range rows.Tables() {
+		for slot := range table.Scan(row.Range{}.Keys()) {
+			r := table.Row(slot)
+			if r.Deleted() || planted > 0 && w.chance(0.8) {
+				continue
+			}
+			switch planted++; planted % 3 {
+			case 0:
+				table.Remove(slot)
+			case 1:
+				table.Set(slot, r.Version, append([]byte{^r.Value[0]}, r.Value[1:]...))
+			case 2:
+				table.Set(table.Insert(r.Key-partitions), r.Version, r.Value)
+			}
+		}
+	}
+	w.stop(n)
+	err = checkpoint.Write(n.disk, fileOf(partition.ID(0)), "", func(file io.Writer) error {
+		_, err := rows.Save(file, new(sync.Mutex))
+		return err
+	})
+	if err != nil {
+		w.fatalf("%v", err)
+	}
+	w.start(n)
+	return planted
+}

@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/replica"
+)
+
+const (
+	step       = 40 * time.Millisecond
+	target     = 4 * time.Second
+	bound      = 6 * time.Second
+	partitions = 2
+	home       = "training"
+)
+
+// world is a cluster, and all that happens to it.
+type world struct {
+	t      *testing.T
+	random *rand.Rand
+	// now is true time. No node can read it.
+	now     time.Duration
+	regions []string
+	mesh    bool
+	options replica.Options
+	nodes   []*node
+	trace   bool
+
+	network
+	origin
+	record
+	// undo holds the ends of faults.
+	undo []event
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	random := rand.New(rand.NewPCG(seed, 0))
+	w := &world{t: t, random: random, mesh: random.IntN(2) == 0, trace: *replay != 0}
+	w.regions = []string{"east", "west", "south"}[:1+random.IntN(3)]
+	w.options = replica.Options{
+		Partitions: partitions, Target: target, Bound: bound,
+		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
+		Delta:      random.IntN(4) > 0,
+		BaseMemory: pick[int64](random, 1<<10, 1<<30, 1<<30),
+		AuditEvery: pick(random, 0, 2*target),
+	}
+	w.network = newNetwork(random)
+	w.record = newRecord(random)
+	for i := range 3 {
+		w.add(replica.Origin, home, i)
+	}
+	for _, region := range w.regions {
+		for i := range 2 {
+			w.add(replica.Relay, region, i)
+			w.add(replica.Host, region, i)
+		}
+	}
+	t.Cleanup(func() {
+		for _, n := range w.nodes {
+			w.stop(n)
+		}
+	})
+	return w
+}
+
+func (w *world) add(role replica.Role, site string, index int) {
+	n := &node{
+		Identity: replica.Identity{Name: fmt.Sprintf("%s-%s-%d", site, role, index), Site: site, Role: role},
+		disk:     disk.NewMemory(),
+	}
+	w.nodes = append(w.nodes, n)
+	w.start(n)
+}
+
+// run advances time.
+func (w *world) run(length time.Duration, eachStep ...func()) {
+	for end := w.now + length; w.now < end; w.now += step {
+		due := w.undo
+		w.undo = nil
+		for _, e := range due {
+			if e.at <= w.now {
+				e.do()
+			} else {
+				w.undo = append(w.undo, e)
+			}
+		}
+		for _, do := range eachStep {
+			do()
+		}
+		w.stepOrigin()
+		for _, n := range w.nodes {
+			if n.running() {
+				n.replica.Tick(w.clock(n))
+				w.maybeSave(n)
+			}
+		}
+		w.stepNetwork()
+		w.check()
+	}
+}
+
+func (w *world) after(delay time.Duration, do func()) {
+	w.undo = append(w.undo, event{w.now + delay, do})
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace {
+		w.t.Logf("%8v %s", w.now, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) fatalf(format string, args ...any) {
+	w.t.Helper()
+	w.t.Fatalf("at %v: %s", w.now, fmt.Sprintf(format, args...))
+}
+
+func (w *world) logger(n *node) *slog.Logger {
+	if !w.trace {
+		return nil
+	}
+	return slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("node", n.Name)
+}
+
+func (w *world) withRole(roles ...replica.Role) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+func (w *world) named(name string) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Name == name })]
+}
+
+// route sends each partition through one region in a mesh, and otherwise takes what is offered.
+func (w *world) route(p partition.ID, offering []string, _ bool) string {
+	if entry := w.regions[int(p)%len(w.regions)]; slices.Contains(offering, entry) {
+		return entry
+	}
+	if slices.Contains(offering, home) {
+		return home
+	}
+	if len(offering) > 0 {
+		return slices.Min(offering)
+	}
+	return ""
+}
+
+func (w *world) chance(p float64) bool { return w.random.Float64() < p }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.random.Int64N(int64(high-low)))
+}
+
+func pick[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
