@@ -71,7 +71,7 @@ func (h hello) admit(other hello) error {
 	case other.Shape != h.Shape:
 		return fmt.Errorf("%q has %d partitions in %d groups and this node has %d in %d; give both the same configuration",
 			remote.Name, other.Shape.Partitions, other.Shape.Groups, h.Shape.Partitions, h.Shape.Groups)
-	case remote.Role > replica.Host:
+	case remote.Role < replica.Origin || remote.Role > replica.Host:
 		return fmt.Errorf("%q has the unknown role %d; run the same release on both", remote.Name, remote.Role)
 	case remote.Site != self.Site && (remote.Role == replica.Host || self.Role == replica.Host):
 		return fmt.Errorf("%q is in site %q and this node in %q, but hosts never talk across sites; give the host a relay of its own region", remote.Name, remote.Site, self.Site)
