@@ -21,6 +21,10 @@ const (
 	// further ahead than catchUp*Window + burst, plus a turn and a socket's queue.
 	settle = 500 * time.Millisecond
 
+	// intake is how many bytes a node may read from a link for each that it may
+	// send on it. An acknowledgement is up to a fifteenth of the segment it answers.
+	intake = 12
+
 	steps = int64(Window/Step) + 1
 )
 
@@ -41,6 +45,8 @@ type account struct {
 	balance float64      // earned less spent, over all of history
 	atRisk  float64      // bytes that may still reach the wire without another turn
 	pace    float64      // bytes that may be committed now; negative after a turn
+
+	readUntil time.Duration // when the bytes read so far are paid for
 }
 
 type entry struct{ earned, spent float64 }
@@ -104,9 +110,11 @@ func (a *account) room() float64 {
 
 func (a *account) allows(bytes float64) bool { return a.pace > 0 && a.room() >= bytes }
 
-// overdrawn reports whether bytes that take no turn, which are acknowledgements
-// above all, have used up their part of the margin or outrun the pace.
-func (a *account) overdrawn() bool {
-	allowed := a.rate*Window.Seconds()*ackMargin + minTurn
-	return a.room() < -allowed || a.pace < -allowed-a.rate*burst.Seconds()
+// read returns how long to wait after reading some bytes, to stay within the intake.
+func (a *account) read(bytes float64) time.Duration {
+	if a.next == 0 {
+		return Forever
+	}
+	a.readUntil = max(a.readUntil, a.now-burst) + time.Duration(bytes/(intake*a.next)*float64(time.Second))
+	return max(0, a.readUntil-a.now)
 }

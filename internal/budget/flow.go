@@ -74,10 +74,15 @@ func (f *Flow) Close() {
 	f.gate.flows = slices.DeleteFunc(f.gate.flows, func(other *Flow) bool { return other == f })
 }
 
-// MayRead reports whether the budget can afford to acknowledge more from the
-// far end. While it cannot, TCP's flow control must hold the other side back.
-func (f *Flow) MayRead() bool {
-	return !slices.ContainsFunc(f.limits(), (*limit).overdrawn)
+// Read returns how long to wait after reading some bytes from the socket. The
+// kernel acknowledges whatever arrives, so where the way back is much narrower
+// than the way in, TCP's flow control has to slow the far end.
+func (f *Flow) Read(now time.Duration, bytes int) (wait time.Duration) {
+	f.gate.advance(now)
+	for _, l := range f.limits() {
+		wait = max(wait, l.read(float64(bytes)))
+	}
+	return wait
 }
 
 func (f *Flow) limits() []*limit {

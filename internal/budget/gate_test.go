@@ -131,7 +131,7 @@ func TestALapsedLeaseLeavesTheFloor(t *testing.T) {
 	}
 }
 
-func TestReadingStopsWhenAcknowledgementsOutrunTheBudget(t *testing.T) {
+func TestReadingIsNoFasterThanCanBeAcknowledged(t *testing.T) {
 	gate := budget.NewGate(0)
 	gate.SetBudgets(0, map[string]float64{"origin": mbit}, 0)
 	gate.SetShare(0, budget.Share{Senders: 1, Fraction: 1, Until: budget.Forever})
@@ -139,16 +139,15 @@ func TestReadingStopsWhenAcknowledgementsOutrunTheBudget(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// A gigabit wants to come in.
-	counters := budget.Counters{Segment: segment, Header: header, ReceiveWindow: 1 << 20}
-	for now := time.Duration(0); now < budget.Window; now += budget.Step {
-		if flow.MayRead() {
-			counters.Received += 800 * segment
-			counters.Segments += 400
-		}
+	// Data is always waiting, and each segment is acknowledged with the longest header.
+	counters := budget.Counters{Segment: segment, Header: header}
+	for now := time.Duration(0); now < budget.Window; now += flow.Read(now, 40*segment) {
+		counters.Received += 40 * segment
+		counters.Segments += 40
+		counters.OutOfOrder++
 		flow.Observe(now, counters)
 	}
-	if used := 8 * float64(gate.Usage(budget.Window)[0].Bytes) / 10 / mbit; used > 1 || used < 0.8 {
+	if used := 8 * float64(gate.Usage(budget.Window)[0].Bytes) / 10 / mbit; used > 1 || used < 0.7 {
 		t.Errorf("acknowledgements took %.3f of the budget", used)
 	}
 }

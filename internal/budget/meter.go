@@ -5,11 +5,10 @@ import "time"
 // Counters is what TCP says about one connection.
 type Counters struct {
 	// Totals since the connection opened. The 32-bit ones wrap.
-	Sent         uint64 // payload bytes, retransmissions included
-	Received     uint64 // payload bytes
-	Segments     uint32 // sent, of any kind
-	DataSegments uint32 // those among them that had a payload
-	OutOfOrder   uint32 // segments received after a gap
+	Sent       uint64 // payload bytes, retransmissions included
+	Received   uint64 // payload bytes
+	Segments   uint32 // sent, of any kind
+	OutOfOrder uint32 // segments received after a gap
 
 	// The present state, in bytes.
 	Unsent        int // written, and waiting in the kernel
@@ -24,10 +23,9 @@ const (
 	maxHeader = 14 + 40 + 32
 
 	// sackOption is the most that selective acknowledgements add to a header.
-	// In a segment with a payload they take its place, so they add nothing to a full one.
 	sackOption = 28
 
-	// gapMemory is how long after a gap acknowledgements are taken to carry that option.
+	// gapMemory is how long after a gap all segments are taken to carry that option.
 	gapMemory = time.Second
 )
 
@@ -47,12 +45,11 @@ func (m *meter) read(now time.Duration, counters Counters) float64 {
 	if counters.OutOfOrder != before.OutOfOrder {
 		m.gapUntil = now + gapMemory
 	}
-	segments := counters.Segments - before.Segments
-	sent := float64(counters.Sent-before.Sent) + float64(segments)*float64(m.header())
+	header := m.header()
 	if now < m.gapUntil {
-		sent += sackOption * float64(segments-(counters.DataSegments-before.DataSegments))
+		header += sackOption
 	}
-	return sent
+	return float64(counters.Sent-before.Sent) + float64(counters.Segments-before.Segments)*float64(header)
 }
 
 func (m *meter) header() int {
@@ -80,7 +77,7 @@ func (m *meter) queued() float64 { return m.onWire(m.last.Unsent) }
 
 // unasked is what the kernel may send though the process does nothing more:
 // everything in flight once again, and an acknowledgement for each segment
-// that arrives before the far end is held back.
+// that arrives while the account makes room.
 func (m *meter) unasked() float64 {
 	arriving := min(m.last.ReceiveWindow, int(m.received.amount))
 	return m.onWire(m.last.Unacked) + float64(m.segments(arriving)*(m.header()+sackOption))

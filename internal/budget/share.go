@@ -7,12 +7,9 @@ import (
 
 const (
 	// margin is the part of a budget that is never handed out. It covers a packet's
-	// wait between TCP and the wire, a second retransmission, and ackMargin.
+	// wait between TCP and the wire, a turn that a pause has split, and the
+	// acknowledgements for a sudden flow the other way.
 	margin = 0.005
-
-	// ackMargin is how far acknowledgements may overdraw an account before
-	// the node stops reading.
-	ackMargin = 0.002
 
 	// unseen is set aside in each window, for each sender, for bytes that no socket
 	// counts: ARP, resets, and the kernel's answers for a dead or paused process.

@@ -130,7 +130,6 @@ func (s *site) transmit(c *conn, payload int) {
 	segments := (payload + segment - 1) / segment
 	c.counters.Sent += uint64(payload)
 	c.counters.Segments += uint32(segments)
-	c.counters.DataSegments += uint32(segments)
 	bytes := float64(payload + segments*header)
 	c.bytes += bytes
 	s.wire[c.to][s.steps()-1] += bytes

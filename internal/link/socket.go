@@ -25,11 +25,12 @@ var errSilent = fmt.Errorf("nothing heard for %v", silence)
 // that its records are counted too.
 type socket struct {
 	ctx  context.Context
-	fail context.CancelCauseFunc // resets the connection and ends every wait
+	fail context.CancelCauseFunc // ends every read, write and wait
 
 	conn   *net.TCPConn
-	outbox bytes.Buffer // bytes waiting for a turn
-	lane   *lane        // nil inside a site
+	outbox bytes.Buffer  // bytes waiting for a turn
+	lane   *lane         // nil inside a site
+	rest   time.Duration // before the next read
 	tally  tally
 }
 
@@ -75,7 +76,7 @@ func (s *socket) dial(address string) error {
 
 func (s *socket) attach(conn *net.TCPConn) error {
 	s.conn = conn
-	context.AfterFunc(s.ctx, s.reset)
+	context.AfterFunc(s.ctx, s.interrupt)
 	limitUnsent(conn)
 	// A socket that lingers goes on retransmitting when nobody is counting.
 	// Set now, this also holds if the process is killed.
@@ -93,9 +94,9 @@ func (s *socket) watch() {
 	})
 }
 
-// reset ends reads and writes in progress. The descriptor stays open until
+// interrupt ends reads and writes in progress. The descriptor stays open until
 // Close has read its counters for the last time.
-func (s *socket) reset() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
+func (s *socket) interrupt() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
 
 // Close resets the connection. No read or write may be in progress.
 func (s *socket) Close() {
@@ -108,22 +109,24 @@ func (s *socket) Close() {
 	}
 }
 
-// Read fails after a silence. It waits while the budget cannot afford acknowledgements.
+// Read fails after a silence. It is no faster than the budget can acknowledge.
 func (s *socket) Read(p []byte) (int, error) {
-	deadline := time.Now().Add(silence)
-	for s.lane != nil && s.lane.overdrawn.Load() && s.ctx.Err() == nil {
-		if time.Now().After(deadline) {
-			return 0, errors.New("the budget towards it cannot carry the acknowledgements for what it sends; raise that budget")
+	if s.rest > 0 {
+		select {
+		case <-time.After(min(s.rest, silence)):
+		case <-s.ctx.Done():
 		}
-		time.Sleep(budget.Step)
 	}
-	// The context is checked second, in case this deadline has replaced that of reset.
-	if err := errors.Join(s.conn.SetReadDeadline(deadline), context.Cause(s.ctx)); err != nil {
+	// The context is checked second, in case this deadline has replaced that of interrupt.
+	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(silence)), context.Cause(s.ctx)); err != nil {
 		return 0, err
 	}
 	n, err := s.conn.Read(p)
 	s.tally.read.Add(uint64(n))
 	s.tally.reads.Add(1)
+	if s.lane != nil {
+		s.rest = s.lane.read(n)
+	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = errSilent
 	}
@@ -186,9 +189,6 @@ func (s *socket) flush(limit int) error {
 func (t *tally) estimate() budget.Counters {
 	const segment, header = 1200, 114
 	sent, read := t.written.Load()*6/5, t.read.Load()
-	data := uint32(sent/segment + t.writes.Load())
-	return budget.Counters{
-		Sent: sent, Received: read, Segment: segment, Header: header,
-		DataSegments: data, Segments: data + uint32(read/segment+t.reads.Load()),
-	}
+	segments := (sent+read)/segment + t.writes.Load() + t.reads.Load()
+	return budget.Counters{Sent: sent, Received: read, Segments: uint32(segments), Segment: segment, Header: header}
 }

@@ -53,7 +53,6 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 		Sent:          info.Bytes_sent,
 		Received:      info.Bytes_received,
 		Segments:      info.Segs_out,
-		DataSegments:  info.Data_segs_out,
 		OutOfOrder:    info.Rcv_ooopack,
 		Unsent:        int(info.Notsent_bytes),
 		Unacked:       int(max(inFlight, 0)),

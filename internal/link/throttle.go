@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/budget"
@@ -21,11 +20,10 @@ type throttle struct {
 
 // lane is one socket's place in the throttle.
 type lane struct {
-	throttle  *throttle
-	flow      *budget.Flow
-	turns     chan budget.Turn       // holds the one turn that was asked for
-	counters  func() budget.Counters // nil until connected; guarded by throttle.mu
-	overdrawn atomic.Bool            // the socket must not be read
+	throttle *throttle
+	flow     *budget.Flow
+	turns    chan budget.Turn       // holds the one turn that was asked for
+	counters func() budget.Counters // nil until connected; guarded by throttle.mu
 }
 
 func newThrottle() *throttle {
@@ -52,9 +50,6 @@ func (t *throttle) run(ctx context.Context) {
 func (t *throttle) step(now time.Duration, _ *budget.Gate) {
 	for _, lane := range t.lanes {
 		lane.observe()
-	}
-	for _, lane := range t.lanes {
-		lane.overdrawn.Store(!lane.flow.MayRead())
 	}
 	t.deal(now)
 }
@@ -109,6 +104,11 @@ func (l *lane) finish() {
 		l.observe()
 		l.flow.Finish()
 	})
+}
+
+func (l *lane) read(bytes int) (wait time.Duration) {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) { wait = l.flow.Read(now, bytes) })
+	return wait
 }
 
 func (l *lane) close() {

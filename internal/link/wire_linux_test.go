@@ -30,6 +30,7 @@ func TestWire(t *testing.T) {
 		"both ways":          {budget: 17e6, bothWays: true, path: network.Impairment{Delay: far}},
 		"both ways 10% loss": {budget: 17e6, bothWays: true, path: network.Impairment{Delay: far, Loss: 0.1}},
 		"narrow way back":    {budget: 100e6, back: 1e6, path: network.Impairment{Delay: far}},
+		"uneven both ways":   {budget: 68e6, back: 17e6, bothWays: true, path: network.Impairment{Delay: far, Loss: 0.02}},
 		"paused receiver":    {budget: 17e6, path: network.Impairment{Delay: far}, fault: pauseReceivers},
 		"paused sender":      {budget: 17e6, path: network.Impairment{Delay: far}, fault: pauseSender},
 		"cut":                {budget: 17e6, path: network.Impairment{Delay: far}, fault: cutAndHeal},
