@@ -22,6 +22,9 @@ import (
 	"time"
 )
 
+// Freshet is the main package of the program under test.
+const Freshet = "github.com/larkfeed/freshet/cmd/freshet"
+
 const clockVariable = "FRESHET_LAB_CLOCK"
 
 // The line of the standard library that reads the clocks, and what is added to its package.
@@ -54,6 +57,7 @@ func Build(ctx context.Context, mainPackage, folder string, movableClock bool) (
 		if err != nil {
 			return "", fmt.Errorf("prepare a movable clock: %w", err)
 		}
+		defer os.RemoveAll(filepath.Dir(overlay))
 		arguments = append(arguments, "-overlay", overlay)
 	}
 	if output, err := exec.CommandContext(ctx, "go", append(arguments, mainPackage)...).CombinedOutput(); err != nil {
@@ -76,6 +80,9 @@ func writeOverlay(ctx context.Context, folder string) (string, error) {
 		return "", fmt.Errorf("%s has changed: teach lab/binary where time.Now reads the clock", original)
 	}
 	text := strings.NewReplacer(reading, shifted, "\npackage time\n", imports).Replace(string(source)) + offset
+	if folder, err = os.MkdirTemp(folder, "overlay"); err != nil {
+		return "", err
+	}
 	patched, overlay := filepath.Join(folder, "time.go"), filepath.Join(folder, "overlay.json")
 	index, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
 	return overlay, errors.Join(err, os.WriteFile(patched, []byte(text), 0o644), os.WriteFile(overlay, index, 0o644))

@@ -64,11 +64,13 @@ func (c *Cluster) AwaitBudgets(ctx context.Context, links []network.Link, bitsPe
 	})
 }
 
-// AwaitWholeOrigin returns once every group has a leader and all its members.
-func (c *Cluster) AwaitWholeOrigin(ctx context.Context) error {
+// AwaitMember returns once an origin node is a full member of every group.
+func (c *Cluster) AwaitMember(ctx context.Context, name string) error {
 	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
-		if missing := c.MembersMissing(status); missing > 0 {
-			return fmt.Errorf("the origin's groups lack %d members", missing)
+		for _, group := range status.Groups {
+			if group.Leader == "" || !slices.Contains(group.Members, name) {
+				return fmt.Errorf("%s has not rejoined group %d", name, group.Group)
+			}
 		}
 		return nil
 	})

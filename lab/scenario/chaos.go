@@ -50,7 +50,7 @@ func (c *chaos) upTo(limit time.Duration) time.Duration {
 }
 
 func (c *chaos) draw(kind Kind, now, length time.Duration) (Fault, bool) {
-	fault := Fault{At: Span{now, true}, Do: kind, For: Span{length, true}}
+	fault := Fault{At: Span{now, true}, Do: kind, For: Span{length, true}, Drawn: true}
 	switch kind {
 	case OldDisk:
 		fault.Age = Span{time.Millisecond + c.upTo(min(oldestDisk, c.WarmUp.Real(c.Setting)+now)/2), true}

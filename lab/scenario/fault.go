@@ -44,6 +44,11 @@ var (
 // Destroys reports whether the fault loses data that a node had stored.
 func (k Kind) Destroys() bool { return slices.Contains(diskKinds, k) }
 
+// NeedsNamespaces reports whether the fault needs the right to make namespaces or mounts.
+func (k Kind) NeedsNamespaces() bool {
+	return slices.Contains([]Kind{Isolate, Unplug, Slow, FullDisk, Cut, Loss}, k)
+}
+
 // Leader stands for the origin node that leads the most groups when a fault begins.
 const Leader = "leader"
 
@@ -59,6 +64,8 @@ type Fault struct {
 	By     time.Duration // clock: how far; slow: how late, in real time
 	Chance float64       // loss: of a drop; slow: of a duplicate
 	Scale  float64       // budget: a factor on the run's budget
+
+	Drawn bool `yaml:"-"` // by chaos
 }
 
 func (f Fault) String() string {

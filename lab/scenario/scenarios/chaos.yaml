@@ -1,5 +1,5 @@
 about: Faults of every kind, drawn from the seed, and then a quiet time in which all must recover.
-workload: deleting
+workload: mixed
 size: 128MB
 warm_up: 5m
 measure: 80m

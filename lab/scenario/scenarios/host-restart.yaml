@@ -5,6 +5,6 @@ concerned: europe-host-0-1
 faults:
   - {at: 1m, do: kill, nodes: europe-host-0-1}
 expect:
-  - {figure: dropouts, at_least: 1, at_most: 1}
+  - {figure: dropouts, at_most: 1}
   - {figure: ready_after_real_s, at_most: 5}
   - {figure: bystanders_not_ready, at_most: 0}

@@ -1,5 +1,5 @@
 about: Every way that we know to make a host go backward, on a workload that also deletes rows.
-workload: deleting
+workload: mixed
 warm_up: 5m
 measure: 45m
 concerned: [europe-host-*, asia-host-*, america-host-0-1]

@@ -1,0 +1,62 @@
+// Freshet-lab measures Freshet and checks its promises from outside, on real
+// processes and shaped links. docs/lab.md explains it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkfeed/freshet/lab/binary"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/slice"
+)
+
+type commands struct {
+	Run   runCommand   `cmd:"" help:"Run a scenario. Exits non-zero if a promise is broken or an expectation missed."`
+	List  listCommand  `cmd:"" help:"List the scenarios."`
+	Build buildCommand `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
+	Drive slice.Drive  `cmd:"" help:"Play one slice of a workload against a cluster that is already up."`
+	Merge slice.Merge  `cmd:"" help:"Merge the results of a run's slices."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands{},
+		kong.Name("freshet-lab"),
+		kong.Description("Measure Freshet and check its promises from outside."),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}
+
+type listCommand struct{}
+
+func (listCommand) Run() error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for _, name := range scenario.Names() {
+		s, err := scenario.Load(name)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(table, "%s\t%.0f min\t%s\n", name, s.Real(s.Length()).Minutes(), s.About)
+	}
+	return table.Flush()
+}
+
+type buildCommand struct {
+	Folder string `arg:"" type:"existingdir" help:"Where the program goes."`
+}
+
+func (c buildCommand) Run(ctx context.Context) error {
+	program, err := binary.Build(ctx, binary.Freshet, c.Folder, true)
+	if err == nil {
+		fmt.Println(program)
+	}
+	return err
+}

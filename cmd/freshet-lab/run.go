@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/stage"
+)
+
+// runCommand's pointers are nil unless the flag was given: the scenario has the defaults.
+type runCommand struct {
+	Scenario string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
+
+	Workload *string        `group:"Model" placeholder:"reference" help:"A workload's name, or the path of a file."`
+	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. A run needs about 30 times as much memory."`
+	Speed    *float64       `group:"Model" placeholder:"10" help:"Model seconds in a real second."`
+	Seed     *uint64        `group:"Model" placeholder:"1" help:"Decides the model, the traffic and the faults."`
+	WarmUp   *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
+	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
+
+	System      *string `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
+	Policy      *string `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
+	Coding      *string `group:"System" placeholder:"delta" help:"delta or raw."`
+	NoBound     *bool   `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
+	Regions     *int    `group:"System" placeholder:"4" help:"How many regions there are."`
+	Freshet     string  `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	RedisServer string  `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+
+	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`
+	BudgetScale *float64       `group:"Network" placeholder:"1" help:"Multiplies every budget."`
+	RTT         *time.Duration `group:"Network" name:"rtt" placeholder:"80ms" help:"Each link's round trip, in real time."`
+	Loss        *float64       `group:"Network" placeholder:"0.02" help:"The share of packets that each link loses, each way."`
+
+	JSON bool   `help:"Print one JSON object on standard output, and the table on standard error."`
+	Out  string `type:"path" placeholder:"DIR" help:"Where the report and the servers' logs go. The default is a new folder in out/lab."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		return err
+	}
+	c.override(&s.Setting)
+	debug.SetGCPercent(50) // most of the heap is the model, which is never garbage
+	if c.Out == "" {
+		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
+	}
+	outcome, err := stage.Run(ctx, s, stage.Options{Freshet: c.Freshet, RedisServer: c.RedisServer, Out: c.Out, Progress: os.Stderr})
+	if outcome == nil {
+		return err
+	}
+	if c.JSON {
+		err = errors.Join(err, outcome.WriteTable(os.Stderr), outcome.WriteJSON(os.Stdout))
+	} else {
+		err = errors.Join(err, outcome.WriteTable(os.Stdout))
+	}
+	fmt.Fprintln(os.Stderr, "charts:", filepath.Join(c.Out, "report.html"))
+	if !outcome.Passed() {
+		err = errors.Join(err, fmt.Errorf("%s failed: the servers' logs are in %s", s.Name, filepath.Join(c.Out, "logs")))
+	}
+	return err
+}
+
+func (c *runCommand) override(s *scenario.Setting) {
+	assign(&s.Workload, c.Workload)
+	assign(&s.Size, c.Size)
+	assign(&s.Speed, c.Speed)
+	assign(&s.Seed, c.Seed)
+	assign(&s.WarmUp, c.WarmUp)
+	assign(&s.Measure, c.Measure)
+	assign(&s.System, c.System)
+	assign(&s.Policy, c.Policy)
+	assign(&s.Coding, c.Coding)
+	assign(&s.NoBound, c.NoBound)
+	assign(&s.Regions, c.Regions)
+	assign(&s.Topology, c.Topology)
+	assign(&s.BudgetScale, c.BudgetScale)
+	assign(&s.RoundTrip, c.RTT)
+	assign(&s.Loss, c.Loss)
+}
+
+func assign[T any](field, flag *T) {
+	if flag != nil {
+		*field = *flag
+	}
+}

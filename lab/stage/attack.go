@@ -1,0 +1,144 @@
+package stage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/scenario"
+)
+
+const (
+	// longestLife is how long a node in a crash loop may live: long enough to get going.
+	longestLife = 3 * time.Second
+	// freezing is how long a paused process may take to stop.
+	freezing = 100 * time.Millisecond
+)
+
+// attack is one fault on some nodes.
+type attack struct {
+	*director
+	scenario.Fault
+	nodes  []*cluster.Node
+	random *rand.Rand
+	copies map[*cluster.Node]string // where old disks are kept
+}
+
+func (a *attack) run(ctx context.Context) error {
+	if !slices.Contains([]scenario.Kind{scenario.Isolate, scenario.Unplug, scenario.Slow, scenario.Clock}, a.Do) {
+		for _, node := range a.nodes {
+			defer a.takeTurn(node.Name)()
+		}
+	}
+	defer a.begin(a.Fault, a.nodes)()
+	length := a.For.Real(a.Setting)
+	if a.Do == scenario.CrashLoop {
+		return a.crashLoop(ctx, length)
+	}
+	if a.Do == scenario.Kill || a.Do.Destroys() {
+		for _, node := range a.nodes {
+			node.Kill() // all at once, before the slower work on their disks
+		}
+	}
+	return sustain(ctx, length, a.nodes, a.harm)
+}
+
+func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
+	switch a.Do {
+	case scenario.Isolate, scenario.Unplug:
+		return a.network.Isolate(node.Machine, a.others(node))
+	case scenario.Slow:
+		return a.network.ImpairLocal(node.Machine, network.Impairment{Delay: a.By, Duplicate: a.Chance})
+	case scenario.Clock:
+		return func() error { return node.Clock.Set(0) }, node.Clock.Set(a.By)
+	case scenario.FullDisk:
+		return node.Folder.Fill()
+	case scenario.Pause:
+		err := node.Pause()
+		return a.absent(node, node.Resume), err
+	case scenario.Stop:
+		if err := node.Stop(); err != nil {
+			a.violate(crashed, "%s hung: %v", node.Name, err)
+		}
+	}
+	return a.absent(node, node.Start), a.damageDisk(node)
+}
+
+// absent records that a node is out of action until it is brought back.
+func (a *attack) absent(node *cluster.Node, bringBack func() error) network.Undo {
+	from := time.Now().Add(freezing)
+	return func() error {
+		if node.Role == scenario.Origin {
+			a.mutex.Lock()
+			a.absences = append(a.absences, absence{node: node.Name, from: from, to: time.Now()})
+			a.mutex.Unlock()
+		}
+		return bringBack()
+	}
+}
+
+func (a *attack) others(node *cluster.Node) []*network.Machine {
+	machines := []*network.Machine{a.cluster.Operator}
+	for _, other := range a.cluster.Nodes {
+		if other != node {
+			machines = append(machines, other.Machine)
+		}
+	}
+	if a.Do == scenario.Unplug {
+		machines = append(machines, a.clients[node.Site])
+	}
+	return machines
+}
+
+func (a *attack) damageDisk(node *cluster.Node) (err error) {
+	var story string
+	switch a.Do {
+	case scenario.EmptyDisk:
+		return node.Folder.Empty()
+	case scenario.OldDisk:
+		return node.Folder.Restore(a.copies[node])
+	case scenario.FlipBits:
+		story, err = node.Folder.FlipBits(a.random)
+	case scenario.Truncate:
+		story, err = node.Folder.Truncate(a.random)
+	default:
+		return nil
+	}
+	a.say("%9s  %s: %s", "", node.Name, story)
+	return err
+}
+
+// copyDisks takes the copies that an old-disk fault brings back later.
+func (a *attack) copyDisks() (err error) {
+	a.copies = map[*cluster.Node]string{}
+	for _, node := range a.nodes {
+		a.copies[node] = filepath.Join(a.scratch, fmt.Sprintf("%s.%x", node.Name, a.random.Uint64()))
+		release := a.takeTurn(node.Name)
+		err = errors.Join(err, node.Pause())
+		time.Sleep(freezing)
+		err = errors.Join(err, node.Folder.CopyTo(a.copies[node]), node.Resume())
+		release()
+	}
+	return err
+}
+
+func (a *attack) crashLoop(ctx context.Context, length time.Duration) error {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		for _, node := range a.nodes {
+			node.Kill()
+			if err := node.Start(); err != nil {
+				return err
+			}
+		}
+		if life := time.Duration(a.random.Int64N(int64(longestLife))); !sleep(ctx, min(life, time.Until(end))) {
+			break
+		}
+	}
+	return nil
+}

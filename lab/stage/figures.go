@@ -1,0 +1,182 @@
+package stage
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/report"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/window"
+)
+
+// review works out a finished run's figures. docs/lab.md defines each.
+type review struct {
+	*stage
+	result   *tally.Result
+	figures  report.Figures
+	from, to time.Duration // the measured model time
+}
+
+func (s *stage) report() *report.Report {
+	r := review{stage: s, result: s.traffic.Result(), figures: report.Figures{}, from: s.WarmUp.Model(s.Setting), to: s.Length()}
+	numbers := r.result.Numbers(r.from, r.to)
+	r.figures = stalenessFigures(numbers.Figures)
+	r.reviewUsage()
+	r.reviewPublishes()
+	r.reviewPopulations()
+	if s.shaped {
+		r.reviewLinks()
+	}
+	if len(s.events) > 0 {
+		r.reviewFaults()
+	}
+	for _, violation := range s.violations {
+		r.result.Violate(violation.Promise, violation.At, violation.Text)
+	}
+	r.set("rows_checked", float64(r.result.RowsChecked))
+	r.set("violations", float64(r.result.ViolationCount()))
+	r.set("lab_lag_real_s", max(r.result.TrainerLag, r.result.ReaderLag).Seconds())
+
+	outcome := &report.Report{
+		Scenario: s.Name, About: s.About, Setting: s.Setting, Notes: s.notes,
+		Figures: r.figures, Regions: map[string]report.Figures{}, Charts: r.charts(),
+	}
+	for name, figures := range numbers.Regions {
+		outcome.Regions[name] = stalenessFigures(figures)
+	}
+	for _, e := range s.events {
+		outcome.Faults = append(outcome.Faults, report.Fault{What: e.what, Began: e.began.Seconds(), Ended: e.ended.Seconds()})
+	}
+	for _, violation := range r.result.Violations {
+		outcome.Violations = append(outcome.Violations, violation.String())
+	}
+	outcome.Expectations, outcome.Targets = outcome.Judge(s.Expect), outcome.Judge(s.Targets)
+	return outcome
+}
+
+func stalenessFigures(f tally.Figures) report.Figures {
+	return report.Figures{
+		"mean_staleness_s": f.MeanStaleness, "p99_staleness_s": f.P99Staleness, "worst_staleness_s": f.WorstStaleness,
+		"late_share": f.LateShare, "served_error": f.ServedError,
+	}
+}
+
+// set records a figure, unless there was nothing to work it out from.
+func (r *review) set(name string, value float64) {
+	if !math.IsNaN(value) && !math.IsInf(value, 0) {
+		r.figures[name] = value
+	}
+}
+
+func (r *review) snapshotsBetween(from, to time.Duration) []snapshot {
+	return slices.DeleteFunc(slices.Clone(r.snapshots), func(s snapshot) bool { return s.at < from || s.at > to })
+}
+
+func (r *review) reviewUsage() {
+	snapshots := r.snapshotsBetween(r.from, r.to)
+	if len(snapshots) < 2 {
+		return
+	}
+	var hosts, origin int64
+	for _, s := range snapshots {
+		hosts = max(hosts, s.total(scenario.Host).Resident)
+		for _, usage := range s.usage[scenario.Origin] {
+			origin = max(origin, usage.Resident)
+		}
+	}
+	if hosts == 0 {
+		return // there is no /proc
+	}
+	copies := float64(len(r.servers[scenario.Host]))
+	if r.System == scenario.Freshet {
+		copies /= float64(r.Shards)
+	}
+	r.set("host_memory_ratio", float64(hosts)/(copies*float64(r.Size)))
+	r.set("origin_memory_ratio", float64(origin)/float64(r.Size))
+
+	first, last := snapshots[0], snapshots[len(snapshots)-1]
+	var rows int
+	for _, c := range r.calls.since(r.start) {
+		if at := r.Model(c.ended.Sub(r.start)); at >= first.at && at < last.at {
+			rows += c.acknowledged
+		}
+	}
+	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))
+}
+
+func (r *review) reviewPublishes() {
+	if stall, resumed := longestStall(r.calls.since(r.start.Add(r.Real(r.from)))); resumed {
+		r.set("publish_stall_real_s", stall.Seconds())
+	}
+	for _, c := range acknowledgedAlone(r.calls.since(r.start), r.absences, r.Origins) {
+		r.result.Violate(tally.Durable, r.Model(c.ended.Sub(r.start)), fmt.Sprintf("%d rows were acknowledged with fewer than two origin nodes up", c.acknowledged))
+	}
+}
+
+// reviewPopulations describes the parts of a model that has several, up to the first fault.
+func (r *review) reviewPopulations() {
+	to := r.to
+	if len(r.events) > 0 {
+		to = r.events[0].began
+	}
+	populations := r.result.Numbers(r.from, to).Populations
+	if len(populations) < 2 {
+		return
+	}
+	third := (to - r.from) / 3
+	early, late := r.result.Numbers(r.from, r.from+third).Populations, r.result.Numbers(to-third, to).Populations
+	for name, figures := range populations {
+		if figures.RowsLookedUp > 0 {
+			r.set(name+"_worst_staleness_s", figures.WorstStaleness)
+			r.set(name+"_error_growth", late[name].ServedError/early[name].ServedError-1)
+		}
+	}
+}
+
+// reviewLinks checks the budget over the whole run, its warm-up and last checks included.
+func (r *review) reviewLinks() {
+	var peak float64
+	var gap time.Duration
+	for _, link := range r.meter.links() {
+		verdict := window.Check(r.meter.samples[link], r.meter.budgets[link])
+		peak, gap = max(peak, verdict.Peak), max(gap, verdict.LongestGap)
+		if err := verdict.Err(); err != nil && r.System == scenario.Freshet {
+			r.result.Violate(tally.Budget, r.Model(verdict.At), fmt.Sprintf("on %s, %v", link, err))
+		}
+	}
+	r.set("budget_peak", peak)
+	r.set("sample_gap_real_s", gap.Seconds())
+	r.set("shaper_drops", float64(r.meter.dropped))
+	r.set("wire_bytes", r.meter.bytes(r.Real(r.from), r.Real(r.to), func(network.Link) bool { return true }))
+	use := math.Inf(1)
+	for _, region := range r.RegionNames() {
+		if share, known := r.budgetUse(region); known {
+			use = min(use, share)
+		}
+	}
+	r.set("budget_use", use)
+}
+
+// budgetUse returns the load on a region's link from the training site, over the
+// minutes without a fault in which it certainly had a backlog: it served a row
+// that was two minutes stale, or was refusing.
+func (r *review) budgetUse(region string) (float64, bool) {
+	link := network.Link{From: scenario.TrainingSite, To: region}
+	if r.Topology == scenario.SharedEgress {
+		link = egress
+	}
+	var sum, minutes float64
+	for at := r.from; at+time.Minute <= r.to; at += time.Minute {
+		seen := r.result.Numbers(at, at+time.Minute).Regions[region]
+		behind := seen.WorstStaleness > 120 || seen.RowsFailed > seen.RowsLookedUp/2
+		if behind && !slices.ContainsFunc(r.events, func(e *event) bool { return e.began < at+time.Minute && e.ended > at }) {
+			sum += r.meter.load(link, r.Real(at), r.Real(at+time.Minute))
+			minutes++
+		}
+	}
+	return sum / minutes, minutes > 0
+}

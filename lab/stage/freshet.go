@@ -1,0 +1,113 @@
+package stage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/binary"
+	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/traffic"
+)
+
+// startPatience is the real time that the system gets for what should take a moment.
+const startPatience = 2 * time.Minute
+
+func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error {
+	program, err := s.program(ctx)
+	if err != nil {
+		return err
+	}
+	var tables []cluster.Table
+	for _, table := range options.Workload.Tables {
+		tables = append(tables, cluster.Table{Name: table.Name, Format: table.Format, Dimension: table.Dimension, Dense: table.Dense})
+	}
+	s.cluster, err = cluster.Start(cluster.Options{
+		Setting: s.Setting, Tables: tables, Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
+		Fillable: s.isFilled, Died: s.nodeDied,
+	})
+	if err != nil {
+		return err
+	}
+	s.cleanups = append(s.cleanups, s.cluster.Close)
+	for _, node := range s.cluster.Nodes {
+		s.servers[node.Role] = append(s.servers[node.Role], node.Process)
+	}
+	if s.NoBound {
+		s.note("the staleness bound was switched off: hosts answered however stale they were")
+	} else {
+		options.Bound = scenario.Bound
+	}
+	origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])
+	options.Connect = func(ctx context.Context, writer string) (traffic.Publisher, error) {
+		publisher, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetPublisher, error) {
+			return traffic.DialPublisher(ctx, origins, writer, from)
+		})
+		return s.calls.watch(publisher), err
+	}
+	if s.traffic, err = traffic.New(options); err != nil {
+		return err
+	}
+	if s.origin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
+		return traffic.DialOrigin(ctx, origins, from)
+	}); err != nil {
+		return err
+	}
+	return s.connectReaders(ctx)
+}
+
+// program returns the freshet binary.
+func (s *stage) program(ctx context.Context) (string, error) {
+	jumps := func(f scenario.Fault) bool { return f.Do == scenario.Clock }
+	if s.options.Freshet == "" {
+		s.say("building freshet")
+		return binary.Build(ctx, binary.Freshet, s.scratch, slices.ContainsFunc(s.timeline, jumps))
+	}
+	movable, err := binary.HasMovableClock(s.options.Freshet)
+	if err == nil && !movable {
+		err = s.leaveOut("the program's clock cannot be moved: make one with 'freshet-lab build'", jumps)
+	}
+	return s.options.Freshet, err
+}
+
+func (s *stage) connectReaders(ctx context.Context) error {
+	for _, node := range s.cluster.Nodes {
+		if node.Role != scenario.Host {
+			continue
+		}
+		from := cluster.From(s.clients[node.Site])
+		host, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetHost, error) {
+			return traffic.DialHost(ctx, node.Machine.Address, from)
+		})
+		if err != nil {
+			return err
+		}
+		s.traffic.AddHost(node.Site, node.Name, host)
+	}
+	for _, region := range s.RegionNames() {
+		relays, from := s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region])
+		reader, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetReader, error) {
+			return traffic.DialReader(ctx, relays, from)
+		})
+		if err != nil {
+			return err
+		}
+		s.traffic.AddRegion(region, reader)
+	}
+	return nil
+}
+
+// dial gives a client some time to connect, and has it closed at the end.
+func dial[Client io.Closer](ctx context.Context, s *stage, connect func(context.Context) (Client, error)) (Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	client, err := connect(ctx)
+	if err != nil {
+		return client, fmt.Errorf("the system did not start (see %s): %w", s.logs(), err)
+	}
+	s.cleanups = append(s.cleanups, client.Close)
+	return client, nil
+}

@@ -1,0 +1,162 @@
+package stage
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+// calmBefore is how much model time before the first fault shows what is usual.
+const calmBefore = 10 * time.Minute
+
+// reviewFaults measures what the faults cost, from the beginning of the first to
+// the recovery from the last.
+func (r *review) reviewFaults() {
+	began, ended := r.events[0].began, time.Duration(0)
+	for _, e := range r.events {
+		ended = max(ended, e.ended)
+	}
+	r.set("faults", float64(len(r.events)))
+	recovered := r.to
+	if after, ready := r.result.ReadyAfter(ended); ready {
+		recovered = ended + after
+		r.set("ready_after_s", after.Seconds())
+		r.set("ready_after_real_s", r.Real(after).Seconds())
+	}
+	r.reviewOutages(began)
+	r.reviewRise(began)
+	concerned, others := r.splitRegions()
+	if len(concerned) > 0 && len(others) > 0 {
+		usual := r.meanStaleness(others, began-calmBefore, began)
+		worst := max(r.meanStaleness(others, began, recovered), r.meanStaleness(others, ended, max(recovered, ended+calmBefore)))
+		r.set("others_rise", worst/usual-1)
+		if r.shaped {
+			r.set("extra_bytes_share", (r.meanInflow(concerned, began)-r.meanInflow(others, began))/float64(r.Size))
+		}
+	}
+	if r.cluster != nil {
+		r.reviewOrigin(began)
+		r.reviewWarnings(concerned, began)
+	}
+}
+
+// splitRegions tells the regions with a host that the faults concern from the others.
+func (r *review) splitRegions() (concerned, others []string) {
+	for _, region := range r.RegionNames() {
+		if slices.ContainsFunc(r.Nodes(), func(n scenario.Node) bool { return n.Site == region && r.Concerned.Match(n.Name) }) {
+			concerned = append(concerned, region)
+		} else {
+			others = append(others, region)
+		}
+	}
+	return concerned, others
+}
+
+func (r *review) reviewOutages(began time.Duration) {
+	var dropouts, bystanders, early int
+	for name, host := range r.result.Readiness {
+		dropouts = max(dropouts, len(host.Outages))
+		if len(host.Outages) > 0 && !r.Concerned.Match(name) {
+			bystanders++
+		}
+		if len(host.Outages) > 0 && host.Outages[0].From < began-time.Minute {
+			early++
+		}
+	}
+	r.set("dropouts", float64(dropouts))
+	r.set("bystanders_not_ready", float64(bystanders))
+	r.set("not_ready_before_faults", float64(early))
+}
+
+// reviewRise finds how far a minute's mean staleness rose above what was usual, and for
+// how many minutes it was raised: by more than a tenth, and more than a second.
+func (r *review) reviewRise(began time.Duration) {
+	usual := r.result.Numbers(max(began-calmBefore, 0), began).MeanStaleness
+	var rise float64
+	var raised time.Duration
+	for at := began; at+time.Minute <= r.to; at += time.Minute {
+		above := r.result.Numbers(at, at+time.Minute).MeanStaleness - usual
+		if rise = max(rise, above); above > max(usual/10, 1) {
+			raised += time.Minute
+		}
+	}
+	r.set("staleness_rise_s", rise)
+	r.set("staleness_raised_for_s", raised.Seconds())
+}
+
+func (r *review) meanStaleness(regions []string, from, to time.Duration) (mean float64) {
+	numbers := r.result.Numbers(max(from, 0), to)
+	for _, region := range regions {
+		mean += numbers.Regions[region].MeanStaleness / float64(len(regions))
+	}
+	return mean
+}
+
+// meanInflow returns the bytes that came into a region from some model time on.
+func (r *review) meanInflow(regions []string, from time.Duration) float64 {
+	inbound := func(link network.Link) bool { return slices.Contains(regions, link.To) }
+	return r.meter.bytes(r.Real(from), tally.Forever, inbound) / float64(len(regions))
+}
+
+func (r *review) reviewOrigin(began time.Duration) {
+	snapshots := r.snapshotsBetween(began, tally.Forever)
+	var growth int64
+	for _, s := range snapshots {
+		for i, usage := range s.usage[scenario.Origin] {
+			if before := snapshots[0].usage[scenario.Origin][i].Resident; before > 0 {
+				growth = max(growth, usage.Resident-before)
+				r.set("origin_memory_growth", float64(growth)/float64(r.Size))
+			}
+		}
+		if s.status != nil {
+			r.set("origin_members_missing", float64(r.cluster.MembersMissing(s.status)))
+		}
+	}
+}
+
+// reviewWarnings finds whether the status warned of each concerned region, without
+// a break, before its first host dropped out, and whether it estimated their return.
+func (r *review) reviewWarnings(concerned []string, began time.Duration) {
+	lead, estimates := math.Inf(1), 0
+	for _, region := range concerned {
+		if dropout := r.firstDropout(region); dropout != tally.Forever {
+			lead = min(lead, (dropout - r.warnedSince(region, began, dropout)).Seconds())
+		}
+		for _, s := range r.snapshotsBetween(began, r.to) {
+			if slices.ContainsFunc(s.status.GetRegions(), func(status *freshetv1.RegionStatus) bool {
+				return status.Name == region && status.GetCatchUp().GetRemaining() != nil
+			}) {
+				estimates++
+			}
+		}
+	}
+	r.set("warning_lead_s", lead)
+	r.set("estimates_shown", float64(estimates))
+}
+
+func (r *review) firstDropout(region string) time.Duration {
+	first := tally.Forever
+	for _, host := range r.result.Readiness {
+		if host.Region == region && len(host.Outages) > 0 {
+			first = min(first, host.Outages[0].From)
+		}
+	}
+	return first
+}
+
+func (r *review) warnedSince(region string, from, to time.Duration) time.Duration {
+	since := to
+	for _, s := range slices.Backward(r.snapshotsBetween(from, to)) {
+		if slices.ContainsFunc(s.status.GetWarnings(), func(w *freshetv1.Warning) bool { return w.Subject == region }) {
+			since = s.at
+		} else if s.status != nil {
+			break
+		}
+	}
+	return since
+}

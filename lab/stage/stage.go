@@ -1,0 +1,233 @@
+// Package stage performs a scenario. It builds the network, starts the system
+// under test, loads it, plays the traffic and the faults, and writes the report.
+package stage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/folder"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/process"
+	"github.com/larkfeed/freshet/lab/report"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/traffic"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+// Options are what a run needs besides its scenario.
+type Options struct {
+	Freshet     string // the program to test; built from source if empty
+	RedisServer string
+	Out         string    // a folder for the report and the servers' logs
+	Progress    io.Writer // for people
+}
+
+// convergeWithin is the model time that hosts get, once writes stop, to hold the last
+// values. The reference budget carries a whole raw model in three quarters of it.
+const convergeWithin = time.Hour
+
+// crashed is broken by a server that ends unasked.
+const crashed tally.Promise = "crash"
+
+// stage is one run.
+type stage struct {
+	*scenario.Scenario
+	options  Options
+	timeline []scenario.Fault
+	scratch  string
+	abort    context.CancelCauseFunc
+	cleanups []func() error
+
+	// These are set before the clock starts, and not after.
+	network network.Network
+	shaped  bool                        // false on loopback
+	clients map[string]*network.Machine // by site
+	cluster *cluster.Cluster            // nil for a peer
+	servers map[scenario.Role][]*process.Process
+	origin  traffic.Reader
+	traffic *traffic.Traffic
+	meter   *meter
+	calls   publishLog
+	start   time.Time
+	running atomic.Bool // start is set
+
+	snapshots []snapshot // written only by monitor, and read once it has returned
+
+	mutex      sync.Mutex
+	notes      []string
+	violations []tally.Violation // those that the traffic cannot see
+	absences   []absence
+	events     []*event
+}
+
+// Run performs a scenario. It fails only if the run could not be made: a broken
+// promise is in the report.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.Report, err error) {
+	st := &stage{Scenario: s, options: options, clients: map[string]*network.Machine{}, servers: map[scenario.Role][]*process.Process{}}
+	ctx, st.abort = context.WithCancelCause(ctx)
+	defer func() {
+		st.abort(nil)
+		for _, cleanup := range slices.Backward(st.cleanups) {
+			err = errors.Join(err, cleanup())
+		}
+	}()
+	for _, step := range []func(context.Context) error{st.prepare, st.load, st.throttle, st.perform} {
+		if err := step(ctx); ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	outcome := st.report()
+	return outcome, save(outcome, options.Out)
+}
+
+func (s *stage) prepare(ctx context.Context) (err error) {
+	if s.timeline, err = s.Timeline(); err != nil {
+		return err
+	}
+	laws, err := workload.Load(s.Workload)
+	if err != nil {
+		return err
+	}
+	if err := s.makeFolders(); err != nil {
+		return err
+	}
+	if err := s.buildNetwork(); err != nil {
+		return err
+	}
+	options := traffic.Options{Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed}
+	if s.System == scenario.Redis {
+		return s.startRedis(ctx, options)
+	}
+	return s.startFreshet(ctx, options)
+}
+
+func (s *stage) logs() string { return filepath.Join(s.options.Out, "logs") }
+
+func (s *stage) makeFolders() error {
+	if err := os.MkdirAll(s.logs(), 0o755); err != nil {
+		return err
+	}
+	scratch, remove, err := folder.Scratch()
+	if err == nil {
+		s.scratch, s.cleanups = scratch, append(s.cleanups, remove)
+	}
+	return err
+}
+
+// load fills every host while the links are still wide open.
+func (s *stage) load(ctx context.Context) error {
+	began := time.Now()
+	s.say("loading %s of %s", s.Size, s.Workload)
+	if err := s.traffic.Load(ctx); err != nil {
+		return fmt.Errorf("load the model: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, startPatience+20*time.Since(began))
+	defer cancel()
+	if err := s.traffic.AwaitHosts(ctx); err != nil {
+		return fmt.Errorf("the hosts did not all get the model (see %s): %w", s.logs(), err)
+	}
+	s.say("every host holds the model, after %v", time.Since(began).Round(time.Second))
+	return nil
+}
+
+// perform starts the clock. The links are watched until the last check is over.
+func (s *stage) perform(ctx context.Context) error {
+	s.start = time.Now()
+	s.running.Store(true)
+	s.meter = newMeter(s.Setting, s.start)
+	s.say("running for %v of model time, which takes %v", s.Length(), s.Real(s.Length()).Round(time.Second))
+
+	watching, stopWatching := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer stopWatching()
+	watchers.Go(func() { s.monitor(watching) })
+	if s.shaped {
+		watchers.Go(func() {
+			if err := s.meter.watch(watching, s.network); err != nil {
+				s.abort(err)
+			}
+		})
+	}
+
+	players, playing := errgroup.WithContext(ctx)
+	players.Go(func() error { return s.traffic.Run(playing, s.start, s.Length()) })
+	players.Go(func() error { return s.playFaults(playing) })
+	if err := players.Wait(); err != nil {
+		return err
+	}
+	s.say("writes have stopped; making the last checks")
+	if s.System == scenario.Redis || s.NoBound && s.Policy == "top-k" {
+		s.note("convergence was not checked: this peer does not promise it in any useful time")
+		return s.traffic.Finish(ctx, s.origin, 0)
+	}
+	return s.traffic.Finish(ctx, s.origin, convergeWithin)
+}
+
+// died records a server's unasked end. Before the clock starts, that ends the run.
+func (s *stage) died(name string, cause error) {
+	problem := fmt.Errorf("%s ended by itself (%w): see %s", name, cause, filepath.Join(s.logs(), name+".log"))
+	if !s.running.Load() {
+		s.abort(problem)
+		return
+	}
+	s.violate(crashed, "%v", problem)
+}
+
+func (s *stage) violate(promise tally.Promise, format string, arguments ...any) {
+	violation := tally.Violation{Promise: promise, At: s.now(), Text: fmt.Sprintf(format, arguments...)}
+	s.say("VIOLATION: %s", violation)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.violations = append(s.violations, violation)
+}
+
+// now returns the model time.
+func (s *stage) now() time.Duration { return s.Model(time.Since(s.start)) }
+
+func (s *stage) say(format string, arguments ...any) {
+	fmt.Fprintf(s.options.Progress, format+"\n", arguments...)
+}
+
+// note puts a caveat in the report.
+func (s *stage) note(format string, arguments ...any) {
+	s.say("note: "+format, arguments...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notes = append(s.notes, fmt.Sprintf(format, arguments...))
+}
+
+func save(r *report.Report, out string) (err error) {
+	for name, write := range map[string]func(io.Writer) error{"report.html": r.WritePage, "report.json": r.WriteJSON} {
+		file, problem := os.Create(filepath.Join(out, name))
+		if problem != nil {
+			return problem
+		}
+		err = errors.Join(err, write(file), file.Close())
+	}
+	return err
+}
+
+// sleep reports false if the context ended first.
+func sleep(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-time.After(length):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
