@@ -75,6 +75,9 @@ func (f *Feed) Close() {
 // Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
 func (f *Feed) Backlog() (rows int, bytes int64) { return len(f.backlog.tickets), f.backlog.bytes }
 
+// BacklogBelow returns how many rows the receiver may have lacked since before a version.
+func (f *Feed) BacklogBelow(version row.Version) int { return f.backlog.floors.Below(version) }
+
 // Frontier returns the version up to which the receiver is believed to hold every change.
 func (f *Feed) Frontier() row.Version { return f.backlog.floors.Lowest(f.partition.Rows.Frontier) }
 

@@ -46,6 +46,16 @@ func (f *Floors) Lowest(limit row.Version) row.Version {
 	return min(f.lowest[0], limit)
 }
 
+// Below counts the rows whose floor is under limit, at a cost of one step for each such floor.
+func (f *Floors) Below(limit row.Version) int { return f.below(limit, 0) }
+
+func (f *Floors) below(limit row.Version, at int) int {
+	if at >= len(f.lowest) || f.lowest[at] >= limit {
+		return 0
+	}
+	return f.counts[f.lowest[at]] + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
+}
+
 type versionHeap []row.Version
 
 func (h versionHeap) Len() int           { return len(h) }

@@ -42,6 +42,8 @@ type FeedStatus struct {
 	Age          time.Duration
 	BacklogRows  int
 	BacklogBytes int64
+	// OverdueRows are those of a session's backlog that have missed the target, or have never arrived.
+	OverdueRows int
 	// Comparing: the session is still finding out what the receiver lacks.
 	Comparing, Auditing bool
 }
@@ -89,6 +91,7 @@ func (c *Copy) status(now time.Duration) CopyStatus {
 			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(),
 		}
 		feed.BacklogRows, feed.BacklogBytes = out.feed.Backlog()
+		feed.OverdueRows = out.feed.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
 		status.Feeds = append(status.Feeds, feed)
 	}
 	for _, region := range c.regions {
