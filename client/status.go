@@ -10,52 +10,70 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
 
-// Status returns the state of the whole cluster, from whichever of the given
-// origin nodes answers first.
+// Status returns the state of the whole cluster, given the address of one or more origin nodes.
 func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (*freshetv1.StatusResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		status *freshetv1.StatusResponse
-		err    error
-	}
-	outcomes := make(chan outcome, len(origins))
-	for _, address := range origins {
-		go func() {
-			status, err := operate(address, options, func(node freshetv1.OperatorServiceClient) (*freshetv1.StatusResponse, error) {
-				return node.Status(ctx, &freshetv1.StatusRequest{})
-			})
-			outcomes <- outcome{status, err}
-		}()
-	}
-	failures := []error{errors.New("no origin node answered")}
-	for range origins {
-		outcome := <-outcomes
-		if outcome.err == nil {
-			return outcome.status, nil
-		}
-		failures = append(failures, outcome.err)
-	}
-	return nil, errors.Join(failures...)
-}
-
-// Verify has the origin node or relay at address compare every copy that it
-// feeds with its own, and mend what differs. It waits until that is done.
-func Verify(ctx context.Context, address string, options ...grpc.DialOption) (*freshetv1.VerifyResponse, error) {
-	return operate(address, options, func(node freshetv1.OperatorServiceClient) (*freshetv1.VerifyResponse, error) {
-		return node.Verify(ctx, &freshetv1.VerifyRequest{})
-	})
-}
-
-func operate[T any](address string, options []grpc.DialOption, call func(freshetv1.OperatorServiceClient) (*T, error)) (*T, error) {
-	connection, err := dial(address, options)
+	connection, err := quickestOrigin(ctx, origins, options)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	response, err := call(freshetv1.NewOperatorServiceClient(connection))
+	return freshetv1.NewOperatorServiceClient(connection).Status(ctx, &freshetv1.StatusRequest{})
+}
+
+// Verify compares every copy in the cluster with the one that feeds it, and
+// mends what differs. It waits until that is done, which on a large model is slow.
+func Verify(ctx context.Context, origins []string, options ...grpc.DialOption) (*freshetv1.VerifyResponse, error) {
+	connection, err := quickestOrigin(ctx, origins, options)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", address, err)
+		return nil, err
 	}
-	return response, nil
+	defer connection.Close()
+	return freshetv1.NewOperatorServiceClient(connection).Verify(ctx, &freshetv1.VerifyRequest{})
+}
+
+// quickestOrigin returns a connection to the origin node that answers first.
+func quickestOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*grpc.ClientConn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reached, failed := make(chan *grpc.ClientConn), make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			connection, err := reachOrigin(ctx, address, options)
+			if err != nil {
+				failed <- fmt.Errorf("%s: %w", address, err)
+				return
+			}
+			select {
+			case reached <- connection:
+			case <-ctx.Done():
+				failed <- errors.Join(ctx.Err(), connection.Close())
+			}
+		}()
+	}
+	failures := []error{errors.New("no origin node answered")}
+	for range addresses {
+		select {
+		case connection := <-reached:
+			return connection, nil
+		case err := <-failed:
+			failures = append(failures, err)
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+func reachOrigin(ctx context.Context, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
+	connection, err := dial(address, options)
+	if err != nil {
+		return nil, err
+	}
+	description, err := describe(ctx, connection)
+	if err == nil && description.Role != freshetv1.Role_ROLE_ORIGIN {
+		err = fmt.Errorf("%s is not an origin node: give an origin node's address", description.Node)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
 }

@@ -16,20 +16,32 @@ import (
 // patience is how long a tool waits for an answer that should come at once.
 const patience = 15 * time.Second
 
-type statusCommand struct {
+// originFlags are how a tool finds the origin.
+type originFlags struct {
 	Config string   `required:"" xor:"where" placeholder:"FILE" help:"Ask the origin nodes in this configuration."`
 	Origin []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this origin node."`
-	JSON   bool     `help:"Print the StatusResponse of the gRPC API, as JSON."`
+}
+
+func (f originFlags) addresses() ([]string, error) {
+	if f.Config == "" {
+		return f.Origin, nil
+	}
+	cluster, err := config.Load(f.Config)
+	if err != nil {
+		return nil, err
+	}
+	return config.Addresses(cluster.Origin.Nodes), nil
+}
+
+type statusCommand struct {
+	originFlags
+	JSON bool `help:"Print the StatusResponse of the gRPC API, as JSON."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	origins := c.Origin
-	if c.Config != "" {
-		cluster, err := config.Load(c.Config)
-		if err != nil {
-			return err
-		}
-		origins = config.Addresses(cluster.Origin.Nodes)
+	origins, err := c.addresses()
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

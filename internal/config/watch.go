@@ -49,7 +49,10 @@ func (w *Watcher) Current() *Config {
 func (w *Watcher) Refusal() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.refusal
+	if w.refusal == nil {
+		return nil
+	}
+	return fmt.Errorf("kept its old configuration: %w", w.refusal)
 }
 
 // Run reloads the file when it changes and on SIGHUP, until ctx ends. It

@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/status"
 )
 
 const (
@@ -161,6 +162,10 @@ func (h *host) hold(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return held.Run(ctx) })
 	tasks.Go(func() error { h.directory.follow(ctx); return nil })
+	tasks.Go(func() error {
+		status.ReportHost(ctx, held.Monitored(h.directory.Trouble), h.options.Shard, h.ready)
+		return nil
+	})
 	return tasks.Wait()
 }
 

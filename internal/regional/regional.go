@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/status"
 )
 
 // pollEvery is how often a node looks for a checkpoint to write, or a change of readiness to log.
@@ -60,7 +61,7 @@ func Open(options Options) (*Node, error) {
 	}
 	shape := link.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
-	options.Port.Metrics.MustRegister(n.Exchange)
+	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
 }
@@ -69,6 +70,14 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Close() error {
 	n.Replica.Close()
 	return n.Cache.Close()
+}
+
+// Monitored returns the node as its monitor sees it. Trouble is the role's own, beside the disk's.
+func (n *Node) Monitored(trouble func() error) status.Node {
+	return status.Node{
+		Self: n.options.Replica.Self, Replica: n.Replica, Exchange: n.Exchange,
+		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble()) },
+	}
 }
 
 // Ready returns why the node cannot vouch for all of its rows, or nil.

@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/status"
 )
 
 // Options are a relay's command line.
@@ -37,6 +38,7 @@ type relay struct {
 	region  config.Region
 	watcher *config.Watcher
 	node    *regional.Node
+	monitor *status.Relay
 }
 
 // Run runs a relay until ctx ends, and returns nil after a clean stop.
@@ -69,6 +71,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	senders := len(r.region.Relays)
 	r.node.Exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
 	r.apply(r.watcher.Current())
+	r.monitor = status.NewRelay(r.node.Monitored(r.watcher.Refusal), r.watcher.Current().Partitions)
 	listener.Ready = r.node.Ready
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
 
@@ -76,6 +79,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return listener.Serve(ctx) })
 	tasks.Go(func() error { return r.node.Run(ctx) })
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
+	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	return tasks.Wait()
 }
 
@@ -148,5 +152,7 @@ func (r *relay) peers() []link.Remote {
 
 // Describe tells hosts and clients the shape of the cluster.
 func (r *relay) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	return r.watcher.Current().Describe(r.self.Name), nil
+	description := r.watcher.Current().Describe(r.self.Name)
+	description.Hosts = r.monitor.Hosts()
+	return description, nil
 }

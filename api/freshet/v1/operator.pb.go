@@ -280,7 +280,7 @@ type GroupStatus struct {
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The newest version published.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The members that are up.
+	// The members that are up, and count in a quorum.
 	Members       []string `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -357,7 +357,7 @@ type RegionStatus struct {
 	FrontierAge *durationpb.Duration `protobuf:"bytes,6,opt,name=frontier_age,json=frontierAge,proto3" json:"frontier_age,omitempty"`
 	// The rows that the region's senders know it to lack.
 	BacklogRows uint64 `protobuf:"varint,7,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
-	// The rows that the region holds.
+	// The live rows that the region holds.
 	Rows uint64 `protobuf:"varint,8,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Present while the region is behind its target.
 	CatchUp       *CatchUp `protobuf:"bytes,9,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
@@ -460,7 +460,7 @@ func (x *RegionStatus) GetCatchUp() *CatchUp {
 
 type CatchUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 0 to 1: how much of the way back to the target has been made.
+	// From 0 to 1: how far the rows that missed the target have fallen from their peak.
 	Progress float64 `protobuf:"fixed64,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Absent while the region is not gaining.
 	Remaining     *durationpb.Duration `protobuf:"bytes,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
@@ -693,9 +693,8 @@ func (*VerifyRequest) Descriptor() ([]byte, []int) {
 
 type VerifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node that compared.
-	Node          string   `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Audits        []*Audit `protobuf:"bytes,2,rep,name=audits,proto3" json:"audits,omitempty"`
+	// One for each relay of the cluster.
+	Audits        []*Audit `protobuf:"bytes,1,rep,name=audits,proto3" json:"audits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,13 +729,6 @@ func (*VerifyResponse) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *VerifyResponse) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
 func (x *VerifyResponse) GetAudits() []*Audit {
 	if x != nil {
 		return x.Audits
@@ -744,15 +736,18 @@ func (x *VerifyResponse) GetAudits() []*Audit {
 	return nil
 }
 
-// Audit is the outcome of comparing one receiver with its sender.
+// Audit is the outcome for one relay, and for the hosts that it answers for.
 type Audit struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Receiver   string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Partitions uint32                 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	// The rows that differed for no known reason, and were sent again.
-	RowsMended    uint64 `protobuf:"varint,3,opt,name=rows_mended,json=rowsMended,proto3" json:"rows_mended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Relay string                 `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
+	Hosts uint32                 `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Whether every partition of the relay and of those hosts was compared.
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The rows that differed for no known reason, and were put right.
+	RelayRowsMended uint64 `protobuf:"varint,4,opt,name=relay_rows_mended,json=relayRowsMended,proto3" json:"relay_rows_mended,omitempty"`
+	HostRowsMended  uint64 `protobuf:"varint,5,opt,name=host_rows_mended,json=hostRowsMended,proto3" json:"host_rows_mended,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
@@ -785,23 +780,37 @@ func (*Audit) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Audit) GetReceiver() string {
+func (x *Audit) GetRelay() string {
 	if x != nil {
-		return x.Receiver
+		return x.Relay
 	}
 	return ""
 }
 
-func (x *Audit) GetPartitions() uint32 {
+func (x *Audit) GetHosts() uint32 {
 	if x != nil {
-		return x.Partitions
+		return x.Hosts
 	}
 	return 0
 }
 
-func (x *Audit) GetRowsMended() uint64 {
+func (x *Audit) GetComplete() bool {
 	if x != nil {
-		return x.RowsMended
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Audit) GetRelayRowsMended() uint64 {
+	if x != nil {
+		return x.RelayRowsMended
+	}
+	return 0
+}
+
+func (x *Audit) GetHostRowsMended() uint64 {
+	if x != nil {
+		return x.HostRowsMended
 	}
 	return 0
 }
@@ -856,17 +865,15 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.freshet.v1.SeverityR\bseverity\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\"\x0f\n" +
-	"\rVerifyRequest\"O\n" +
-	"\x0eVerifyResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12)\n" +
-	"\x06audits\x18\x02 \x03(\v2\x11.freshet.v1.AuditR\x06audits\"d\n" +
-	"\x05Audit\x12\x1a\n" +
-	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x1e\n" +
-	"\n" +
-	"partitions\x18\x02 \x01(\rR\n" +
-	"partitions\x12\x1f\n" +
-	"\vrows_mended\x18\x03 \x01(\x04R\n" +
-	"rowsMended*Q\n" +
+	"\rVerifyRequest\";\n" +
+	"\x0eVerifyResponse\x12)\n" +
+	"\x06audits\x18\x01 \x03(\v2\x11.freshet.v1.AuditR\x06audits\"\xa5\x01\n" +
+	"\x05Audit\x12\x14\n" +
+	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12*\n" +
+	"\x11relay_rows_mended\x18\x04 \x01(\x04R\x0frelayRowsMended\x12(\n" +
+	"\x10host_rows_mended\x18\x05 \x01(\x04R\x0ehostRowsMended*Q\n" +
 	"\bSeverity\x12\x18\n" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SEVERITY_WARNING\x10\x01\x12\x15\n" +

@@ -28,12 +28,14 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // OperatorService is for the people and programs that look after a cluster.
+// Every origin node serves it.
 type OperatorServiceClient interface {
-	// Status returns the state of the whole cluster. Origin nodes serve it, from
-	// reports that came up the feeds, so it adds no traffic between sites.
+	// Status returns the state of the whole cluster. It rests on reports that
+	// came up the feeds, so asking adds no traffic between sites.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
-	// Verify has an origin node or a relay compare each copy that it feeds with
-	// its own, and mend what differs. It returns once all have been compared.
+	// Verify compares every copy in the cluster with the one that feeds it, from
+	// the origin down, and mends what differs. It takes at most 2% of a budget,
+	// and returns once all that can be reached have been compared.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 }
 
@@ -70,12 +72,14 @@ func (c *operatorServiceClient) Verify(ctx context.Context, in *VerifyRequest, o
 // for forward compatibility.
 //
 // OperatorService is for the people and programs that look after a cluster.
+// Every origin node serves it.
 type OperatorServiceServer interface {
-	// Status returns the state of the whole cluster. Origin nodes serve it, from
-	// reports that came up the feeds, so it adds no traffic between sites.
+	// Status returns the state of the whole cluster. It rests on reports that
+	// came up the feeds, so asking adds no traffic between sites.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
-	// Verify has an origin node or a relay compare each copy that it feeds with
-	// its own, and mend what differs. It returns once all have been compared.
+	// Verify compares every copy in the cluster with the one that feeds it, from
+	// the origin down, and mends what differs. It takes at most 2% of a budget,
+	// and returns once all that can be reached have been compared.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	mustEmbedUnimplementedOperatorServiceServer()
 }

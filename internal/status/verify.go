@@ -1,0 +1,105 @@
+package status
+
+import (
+	"context"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/clock"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/status/report"
+)
+
+const (
+	// reportLag is how long news may take from a host to the origin. An audit
+	// that ended before Verify began must not pass for Verify's own.
+	reportLag = 4 * time.Second
+	// An audit dies with its session, so one that has gone quiet is begun again.
+	auditTries = 3
+)
+
+// Audit starts an audit of the partitions that this node leads. It spreads down the feeds by itself.
+func (o *Origin) Audit(context.Context, *report.AuditRequest) (*report.AuditResponse, error) {
+	o.node.Replica.Verify(clock.Now())
+	return &report.AuditResponse{}, nil
+}
+
+// Verify is part of the OperatorService.
+func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*freshetv1.VerifyResponse, error) {
+	ticker := time.NewTicker(observeEvery)
+	defer ticker.Stop()
+	before := newestRelays(o.gather(ctx))
+	var began time.Duration
+	for tries, busy := 0, clock.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+		}
+		reports, now := o.gather(ctx), clock.Now()
+		response, done := auditOutcome(o.options.Config(), before, newestRelays(reports), now-began)
+		switch {
+		case tries > 0 && done:
+			return response, nil
+		case tries > 0 && auditing(reports):
+			busy = now
+		case now-busy < reportLag:
+		case tries == auditTries:
+			return response, nil
+		default:
+			if tries == 0 {
+				began = now - reportLag/2 // reports round ages up
+			}
+			askAll(ctx, o.options, report.ReportServiceClient.Audit, &report.AuditRequest{})
+			tries, busy = tries+1, now
+		}
+	}
+}
+
+// newestRelays picks, by name, the report of each relay that was heard last.
+func newestRelays(reports []*report.ReportResponse) map[string]*report.Relay {
+	newest := map[string]*report.Relay{}
+	for _, origin := range reports {
+		for _, relay := range origin.Relays {
+			if name := relay.Sender.GetName(); newest[name] == nil || relay.HeardAgo < newest[name].HeardAgo {
+				newest[name] = relay
+			}
+		}
+	}
+	return newest
+}
+
+func auditing(reports []*report.ReportResponse) (found bool) {
+	for _, origin := range reports {
+		found = found || origin.Sender.GetAuditing()
+		for _, relay := range origin.Relays {
+			found = found || relay.Sender.GetAuditing()
+		}
+	}
+	return found
+}
+
+// auditOutcome compares reports from before an audit with the present ones.
+// It is done when every relay that is reporting, and its hosts, have been audited within the span.
+func auditOutcome(cluster *config.Config, before, after map[string]*report.Relay, span time.Duration) (_ *freshetv1.VerifyResponse, done bool) {
+	mended := func(before, after *report.Audits) uint64 {
+		return after.GetRowsMended() - min(before.GetRowsMended(), after.GetRowsMended())
+	}
+	response, done := &freshetv1.VerifyResponse{}, true
+	for _, region := range cluster.Regions {
+		for _, node := range region.Relays {
+			old, relay := before[node.Name], after[node.Name]
+			hosts, span := relay.GetHosts(), span-time.Duration(relay.GetHeardAgo())*ageUnit
+			audit := &freshetv1.Audit{
+				Relay:           node.Name,
+				Hosts:           hosts.GetReady() + hosts.GetNotReady().GetCount(),
+				Complete:        auditedWithin(relay.GetAudits(), span) && auditedWithin(hosts.GetAudits(), span),
+				RelayRowsMended: mended(old.GetAudits(), relay.GetAudits()),
+				HostRowsMended:  mended(old.GetHosts().GetAudits(), hosts.GetAudits()),
+			}
+			response.Audits = append(response.Audits, audit)
+			done = done && (audit.Complete || relay == nil)
+		}
+	}
+	return response, done
+}
