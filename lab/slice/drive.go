@@ -181,7 +181,8 @@ func (d *Drive) showProgress(ctx context.Context, log *slog.Logger, t *traffic.T
 		case <-ticks:
 		}
 		now := time.Duration(float64(time.Since(start)) * d.Speed).Truncate(tally.Resolution)
-		n := t.Numbers(last, now)
+		var n tally.Numbers
+		t.Peek(func(r *tally.Result) { n = r.Numbers(last, now) })
 		log.Info("progress", "at", now, "mean_staleness_s", n.MeanStaleness, "worst_staleness_s", n.WorstStaleness, "late_share", n.LateShare)
 		last = now
 	}

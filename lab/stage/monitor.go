@@ -47,14 +47,15 @@ func (s *stage) monitor(ctx context.Context) {
 		}
 		s.snapshots = append(s.snapshots, latest)
 		if time.Since(shown) >= progressEvery && latest.at < s.Length() {
-			s.showProgress(latest)
+			var line string
+			s.traffic.Peek(func(result *tally.Result) { line = s.progress(latest, result) })
+			s.say("%s", line)
 			shown = time.Now()
 		}
 	}
 }
 
-func (s *stage) showProgress(latest snapshot) {
-	result := s.traffic.Result()
+func (s *stage) progress(latest snapshot, result *tally.Result) string {
 	recent := result.Numbers(max(latest.at-s.Model(progressEvery), 0), tally.Forever)
 	var ready int
 	for _, host := range result.Readiness {
@@ -74,5 +75,5 @@ func (s *stage) showProgress(latest snapshot) {
 	if count := result.ViolationCount(); count > 0 {
 		line += fmt.Sprintf("   %d VIOLATIONS, the first: %s", count, result.Violations[0])
 	}
-	s.say("%s", line)
+	return line
 }

@@ -33,7 +33,7 @@ func example() *Result {
 
 func TestNumbersByHand(t *testing.T) {
 	n := example().Numbers(0, time.Minute)
-	if n.P99Staleness < 100 || n.P99Staleness > 100.5 {
+	if n.P99Staleness < 100 || n.P99Staleness > 101 {
 		t.Errorf("p99 is %g, want 100, rounded up", n.P99Staleness)
 	}
 	n.P99Staleness = 100
@@ -46,6 +46,21 @@ func TestNumbersByHand(t *testing.T) {
 	}
 	if items := n.Populations["items"]; items.RowsLookedUp != 1 || items.ServedError != 2 {
 		t.Errorf("the population counts more than its samples: %+v", items)
+	}
+}
+
+func TestP99RanksFailedRowsAt900(t *testing.T) {
+	for _, c := range []struct{ at50, failed, at2000, want int }{
+		{10, 0, 0, 0}, {11, 0, 0, 50}, {1, 5, 5, 50}, {9, 6, 5, 900}, {9, 11, 0, 900}, {9, 20, 11, 2000},
+	} {
+		r := NewResult()
+		observe(r, c.at50, Observation{Staleness: 50 * time.Second})
+		observe(r, c.failed, Observation{Failed: true})
+		observe(r, c.at2000, Observation{Staleness: 2000 * time.Second})
+		observe(r, 1000-c.at50-c.failed-c.at2000, Observation{})
+		if got := r.Numbers(0, Forever).P99Staleness; got < float64(c.want) || got > 1.01*float64(c.want) {
+			t.Errorf("%+v: p99 is %g", c, got)
+		}
 	}
 }
 

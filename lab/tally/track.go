@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -31,11 +30,11 @@ type Cell struct {
 	Error     float64       `json:"error,omitempty"`
 	Worst     time.Duration `json:"worst,omitempty"`
 	// Stale is a histogram of the served rows that were not current. Bin b holds
-	// a staleness of up to binRatio^b seconds.
-	Stale map[int]int64 `json:"stale,omitempty"`
+	// a staleness of up to firstBin·binRatio^b seconds.
+	Stale []int64 `json:"stale,omitempty"`
 }
 
-const binRatio = 1.005
+const firstBin, binRatio = 0.1, 1.01
 
 var logBinRatio = math.Log(binRatio)
 
@@ -78,13 +77,13 @@ func (c *Cell) add(o Observation) {
 	}
 	if seconds := o.Staleness.Seconds(); seconds > 0 {
 		c.Staleness += seconds
-		c.count(int(math.Ceil(math.Log(max(seconds, 0.01))/logBinRatio)), 1)
+		c.count(int(math.Ceil(math.Log(max(seconds/firstBin, 1))/logBinRatio)), 1)
 	}
 }
 
 func (c *Cell) count(bin int, rows int64) {
-	if c.Stale == nil {
-		c.Stale = map[int]int64{}
+	if missing := bin + 1 - len(c.Stale); missing > 0 {
+		c.Stale = append(c.Stale, make([]int64, missing)...)
 	}
 	c.Stale[bin] += rows
 }
@@ -96,22 +95,29 @@ func (c *Cell) merge(other *Cell) {
 	c.Staleness += other.Staleness
 	c.Error += other.Error
 	c.Worst = max(c.Worst, other.Worst)
-	for bin, rows := range other.Stale {
+	for bin, rows := range slices.Backward(other.Stale) {
 		c.count(bin, rows)
 	}
 }
 
 // p99 returns the 99th percentile of staleness in seconds, rounded up to its bin's edge.
 func (c *Cell) p99() float64 {
-	rowsAt := map[float64]int64{FailedStaleness.Seconds(): c.Failed}
-	for bin, rows := range c.Stale {
-		rowsAt[min(math.Pow(binRatio, float64(bin)), c.Worst.Seconds())] += rows
-	}
-	var above int64
-	for _, seconds := range slices.Backward(slices.Sorted(maps.Keys(rowsAt))) {
-		if above += rowsAt[seconds]; above > c.Rows/100 {
-			return seconds
+	// The percentile is the staleness of the row that has this many above it.
+	above := c.Rows / 100
+	served := func(above int64) float64 {
+		for bin, rows := range slices.Backward(c.Stale) {
+			if above -= rows; above < 0 {
+				return min(firstBin*math.Pow(binRatio, float64(bin)), c.Worst.Seconds())
+			}
 		}
+		return 0
 	}
-	return 0
+	// Failed rows may rank below it, at it, or above it.
+	if among := served(above); among >= FailedStaleness.Seconds() {
+		return among
+	}
+	if c.Failed > above {
+		return FailedStaleness.Seconds()
+	}
+	return min(served(above-c.Failed), FailedStaleness.Seconds())
 }

@@ -105,11 +105,9 @@ func (t *Traffic) Result() *tally.Result {
 	return result
 }
 
-// Numbers is Result().Numbers without the copy, for showing progress.
-func (t *Traffic) Numbers(from, to time.Duration) (numbers tally.Numbers) {
-	t.update(func(r *tally.Result) { numbers = r.Numbers(from, to) })
-	return numbers
-}
+// Peek lends the result without copying it, for showing progress. All checking
+// waits meanwhile, so look must be quick, and must keep and change nothing.
+func (t *Traffic) Peek(look func(*tally.Result)) { t.update(look) }
 
 func (t *Traffic) update(change func(*tally.Result)) {
 	t.mu.Lock()

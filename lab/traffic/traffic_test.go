@@ -131,7 +131,7 @@ func TestNumbersOfAFixedDelay(t *testing.T) {
 			n := result.Numbers(30*time.Second, tally.Forever)
 			near(t, "mean staleness", n.MeanStaleness, expectedStaleness(20), 0.03)
 			near(t, "east's mean staleness", n.Regions["east"].MeanStaleness, expectedStaleness(10), 0.03)
-			near(t, "p99", n.P99Staleness, 19.8, 0.01)
+			near(t, "p99", n.P99Staleness, 19.8, 0.015)
 			near(t, "worst", n.WorstStaleness, 20, 0.005)
 			// Each missed write adds the square of its relative size: 15 s of them on average.
 			near(t, "served error", n.ServedError, 15*-math.Log(0.95)*0.01*0.01, 0.06)
