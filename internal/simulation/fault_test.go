@@ -9,7 +9,7 @@ import (
 )
 
 func (w *world) maybeFault() {
-	if !w.chance(0.025) {
+	if !w.chance(w.faultChance) {
 		return
 	}
 	n, region := pick(w.random, w.nodes...), pick(w.random, w.regions...)

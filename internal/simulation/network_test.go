@@ -17,14 +17,14 @@ type network struct {
 	connections []*connection
 	// cuts counts the faults that stop bytes from one site or node to another.
 	cuts map[[2]string]int
-	// rate is the bytes a second of each connection between sites, each way.
-	rate float64
+	// The bytes a second of each connection, each way, between sites and inside one.
+	rate, localRate float64
 	// crossed counts the bytes that left the training site.
 	crossed int
 }
 
 func newNetwork(random *rand.Rand) network {
-	return network{cuts: map[[2]string]int{}, rate: pick(random, 1500.0, 3000, 20_000)}
+	return network{cuts: map[[2]string]int{}, rate: pick(random, 1500.0, 3000, 20_000), localRate: pick(random, 30_000, math.Inf(1))}
 }
 
 type connection struct {
@@ -106,7 +106,7 @@ func (w *world) transmit(c *connection, i int) {
 	if from.peer == nil || !from.node.running() {
 		return
 	}
-	rate := math.Inf(1)
+	rate := w.localRate
 	if from.node.Site != to.node.Site {
 		rate = w.rate
 	}

@@ -33,6 +33,8 @@ type world struct {
 	options replica.Options
 	nodes   []*node
 	trace   bool
+	// faultChance is that of a new fault at each step.
+	faultChance float64
 
 	network
 	origin
@@ -57,6 +59,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		BaseMemory: pick[int64](random, 1<<10, 1<<30, 1<<30),
 		AuditEvery: pick(random, 0, 2*target),
 	}
+	w.faultChance = pick(random, 0.01, 0.025, 0.05)
 	w.network = newNetwork(random)
 	w.record = newRecord(random)
 	for i := range 3 {

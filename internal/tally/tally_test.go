@@ -1,0 +1,41 @@
+package tally
+
+import (
+	"math"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+func TestThinningKeepsExpectedCounts(t *testing.T) {
+	const rounds, coldRows, hotReads, limit = 50, 20_000, 5_000, 500
+	table := row.NewTable("items", row.FP16, 8)
+	sampler, tally := NewSampler(1), New(1)
+	tally.SetLimit(limit)
+	var hot, cold float64
+	for range rounds {
+		for id := range uint64(coldRows) {
+			keys := []row.Key{table.Key(id + 1)}
+			if id < hotReads {
+				keys = append(keys, table.Key(0))
+			}
+			sampler.Observe(table, keys)
+		}
+		sampler.Drain(tally)
+		for _, report := range tally.Report(func(row.Table) int { return 64 }) {
+			if len(report.Counts) > limit {
+				t.Fatalf("a report of %d rows", len(report.Counts))
+			}
+			for keys, count := range Counts(report) {
+				if row.Key(keys.Prefix) == table.Key(0) {
+					hot += float64(count) / rounds
+				} else {
+					cold += float64(count) / rounds
+				}
+			}
+		}
+	}
+	if math.Abs(hot/hotReads-1) > 0.05 || math.Abs(cold/coldRows-1) > 0.05 {
+		t.Errorf("counted %.0f of %d reads of the hot row, and %.0f of %d others", hot, hotReads, cold, coldRows)
+	}
+}
