@@ -36,7 +36,7 @@ func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := replica.New(0, replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target})
+	copies := replica.New(replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target})
 	t.Cleanup(copies.Close)
 	n := node{cache, copies.Hold(0, 0)}
 	cache.Load(0, 0, n.copy)

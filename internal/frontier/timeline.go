@@ -25,9 +25,12 @@ type Mark struct {
 	AsOf    time.Duration
 }
 
-// maxMarks bounds a timeline. Beyond it the older half is thinned, so
-// precision falls with age and no age is out of reach.
-const maxMarks = 512
+// maxMarks bounds a timeline. Beyond it, marks in the older half are kept only
+// one part in agePrecision of their age apart, so that no age is out of reach.
+const (
+	maxMarks     = 1024
+	agePrecision = 32
+)
 
 // Timeline is a node's marks for one partition. It usually runs ahead of the
 // node's frontier, and so can date the frontier whoever feeds it next.
@@ -58,13 +61,13 @@ func (t *Timeline) Add(mark Mark) {
 }
 
 func (t *Timeline) thin() {
-	kept := t.marks[:0]
-	for i, mark := range t.marks {
-		if i%2 == 0 || i >= maxMarks/2 {
+	newest, kept := t.marks[len(t.marks)-1].AsOf, t.marks[:1]
+	for i, mark := range t.marks[1:] {
+		if i >= maxMarks/2 || mark.AsOf-kept[len(kept)-1].AsOf >= (newest-mark.AsOf)/agePrecision {
 			kept = append(kept, mark)
 		}
 	}
-	t.marks = kept
+	t.marks = kept[max(0, len(kept)-maxMarks):]
 }
 
 // AsOf returns the latest time at which a copy with this frontier is proved

@@ -113,13 +113,13 @@ func (r *region) startOrigin(listener *port.Port) {
 	cluster, err := config.Load(r.configPath)
 	r.check(err)
 	self := replica.Identity{Cluster: cluster.Fingerprint(), Name: "o1", Site: "training", Role: replica.Origin, Incarnation: 1}
-	r.origin = replica.New(clock.Now(), replica.Options{
+	r.origin = replica.New(replica.Options{
 		Self: self, Partitions: partitions, Target: cluster.Staleness.Target, Bound: cluster.Staleness.Bound,
 		Regions: cluster.RegionNames(), Log: r.log("o1"),
 	})
 	r.Cleanup(r.origin.Close)
 	for _, p := range partition.All(partitions) {
-		r.origin.Hold(clock.Now(), p).SetLeading(clock.Now(), true)
+		r.origin.Hold(clock.Now(), p).SetLeading(true)
 	}
 	r.publish(items, nil)
 	exchange := link.NewExchange(r.origin, self, link.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))

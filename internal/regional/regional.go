@@ -55,7 +55,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Replica: replica.New(clock.Now(), options.Replica), Cache: cache, options: options, log: log}
+	n := &Node{Replica: replica.New(options.Replica), Cache: cache, options: options, log: log}
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
 	}

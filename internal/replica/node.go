@@ -89,7 +89,7 @@ type Node struct {
 }
 
 // New returns a node that holds no partition yet.
-func New(_ time.Duration, options Options) *Node {
+func New(options Options) *Node {
 	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
 	n.memory.Limit = options.BaseMemory
@@ -173,7 +173,7 @@ func (n *Node) SetReport(report []byte) {
 }
 
 // Verify starts an audit of every copy that this origin node feeds, and so of all that they feed.
-func (n *Node) Verify(_ time.Duration) {
+func (n *Node) Verify() {
 	for c := range n.held {
 		c.mu.Lock()
 		if c.leading {

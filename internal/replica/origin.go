@@ -60,7 +60,7 @@ func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
 
 // SetLeading says whether this copy should feed the regions. No promise rests
 // on it: a deposed leader has only published rows, and nothing confirms it.
-func (c *Copy) SetLeading(_ time.Duration, leading bool) {
+func (c *Copy) SetLeading(leading bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leading = leading && !c.closed; !c.leading {

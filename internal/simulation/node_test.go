@@ -46,7 +46,7 @@ func (w *world) start(n *node) {
 	if n.Role == replica.Origin {
 		options.Regions = w.regions
 	}
-	n.replica = replica.New(w.clock(n), options)
+	n.replica = replica.New(options)
 	for _, p := range partition.All(partitions) {
 		held := n.replica.Hold(w.clock(n), p)
 		err := checkpoint.Read(n.disk, fileOf(p), "", func(r io.Reader) error { return held.Load(w.clock(n), r) })

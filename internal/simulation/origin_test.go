@@ -61,7 +61,7 @@ func (w *world) follow(n *node) {
 	now := w.clock(n)
 	for _, p := range partition.All(partitions) {
 		held := n.replica.Copy(p)
-		held.SetLeading(now, n == w.leader)
+		held.SetLeading(n == w.leader)
 		if w.leader != nil {
 			held.Confirm(w.version, now)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -72,6 +73,7 @@ func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
 		for _, region := range w.regions[1:] {
 			w.cutFor([2]string{region, "east"}, bound)
 		}
+		w.localRate = math.Inf(1)
 		w.wipe("east-host-0")
 		w.run(time.Second)
 		if host := w.named("east-host-0"); host.replica.Ready(w.clock(host)) != nil {
@@ -126,7 +128,7 @@ func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
 				planted := w.diverge(n)
 				w.unchecked = n
 				w.run(target)
-				w.leader.replica.Verify(w.clock(w.leader))
+				w.leader.replica.Verify()
 				w.run(10 * bound)
 				w.unchecked = nil
 				w.converge()
