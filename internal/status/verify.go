@@ -20,7 +20,7 @@ const (
 
 // Audit starts an audit of the partitions that this node leads. It spreads down the feeds by itself.
 func (o *Origin) Audit(context.Context, *report.AuditRequest) (*report.AuditResponse, error) {
-	o.node.Replica.Verify(clock.Now())
+	o.node.Replica.Verify()
 	return &report.AuditResponse{}, nil
 }
 
