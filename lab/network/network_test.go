@@ -19,7 +19,7 @@ func must[T any](value T, err error) T {
 }
 
 // twoSites returns a machine in the west, and one in the east that echoes.
-func twoSites(t *testing.T) (network Network, west, east *Machine) {
+func twoSites(t testing.TB) (network Network, west, east *Machine) {
 	network, err := New([]Link{eastward}, 1)
 	if errors.Is(err, ErrNotPermitted) {
 		t.Skip(err)
@@ -134,5 +134,26 @@ func TestClientsCannotUseLinks(t *testing.T) {
 	}
 	if sent := must(network.Counters())[eastward].Sent; sent != 0 {
 		t.Errorf("an unused link carried %d bytes", sent)
+	}
+}
+
+// BenchmarkLink echoes bytes over a link: as it starts, shaped, and through a delay line.
+func BenchmarkLink(b *testing.B) {
+	const size = 64 << 20
+	for name, prepare := range map[string]func(Network) error{
+		"open":   func(Network) error { return nil },
+		"shaped": func(n Network) error { return n.Shape(eastward, 50e9) },
+		"line":   func(n Network) error { _, err := n.Impair(eastward, Impairment{}); return err },
+	} {
+		b.Run(name, func(b *testing.B) {
+			network, west, east := twoSites(b)
+			err := prepare(network)
+			b.SetBytes(size)
+			for b.Loop() {
+				if err = errors.Join(err, echo(west, east, size, time.Minute)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

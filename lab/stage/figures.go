@@ -13,7 +13,7 @@ import (
 	"github.com/larkfeed/freshet/lab/window"
 )
 
-// review works out a finished run's figures. docs/lab.md defines each.
+// review works out a finished run's figures. docs/scenarios.md defines each.
 type review struct {
 	*stage
 	result   *tally.Result
