@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -26,6 +27,7 @@ import (
 const (
 	nodeVariable = "FRESHET_WIRE_NODE" // makes the test binary a node
 	lease        = 500 * time.Millisecond
+	tail         = 3 * window.Length // over which use is measured
 )
 
 var out = network.Link{From: "us", To: "eu"}
@@ -98,6 +100,12 @@ func (p *process) start() {
 
 func (p *process) signal(signal syscall.Signal) { check(p.command.Process.Signal(signal)) }
 
+func (p *process) pause(span time.Duration) {
+	p.signal(syscall.SIGSTOP)
+	time.Sleep(span)
+	p.signal(syscall.SIGCONT)
+}
+
 func (p *process) stop() {
 	p.signal(syscall.SIGKILL)
 	_ = p.command.Wait() // it was killed
@@ -113,6 +121,7 @@ func (p *process) renew() {
 type trial struct {
 	budget, back float64 // bits a second; back defaults to budget
 	bothWays     bool
+	stalls       bool // senders stop for 150 ms in every 7 s, as for a lock or a busy machine
 	path         network.Impairment
 	fault        func(*rig)
 }
@@ -139,11 +148,12 @@ func (c trial) run(t *testing.T) {
 			receiver.orders.Peers = append(receiver.orders.Peers, Remote{self.Name, self.Site, self.Address})
 		}
 	}
-	for link, samples := range r.record(c.fault) {
+	for link, samples := range r.record(c) {
 		verdict := window.Check(samples, r.budgets[link])
-		first, last := samples[len(samples)*2/3], samples[len(samples)-1]
+		last := samples[len(samples)-1]
+		first := samples[slices.IndexFunc(samples, func(s window.Sample) bool { return s.After > last.After-tail })]
 		used := 8 * float64(last.Bytes-first.Bytes) / (last.After - first.After).Seconds() / r.budgets[link][len(r.budgets[link])-1].BitsPerSecond
-		t.Logf("%s: peak %.4f (%.4f to %.4f); in the last third, %.4f used", link, verdict.Peak, verdict.AtLeast, verdict.AtMost, used)
+		t.Logf("%s: peak %.4f (%.4f to %.4f); %.4f used in the last %v", link, verdict.Peak, verdict.AtLeast, verdict.AtMost, used, tail)
 		if err := verdict.Err(); err != nil {
 			t.Errorf("%s: %v", link, err)
 		}
@@ -172,7 +182,7 @@ func (r *rig) addSite(link network.Link, budget float64, path network.Impairment
 }
 
 // record runs the nodes through the fault, and samples both directions.
-func (r *rig) record(fault func(*rig)) map[network.Link][]window.Sample {
+func (r *rig) record(c trial) map[network.Link][]window.Sample {
 	ctx, stop := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	samples := map[network.Link][]window.Sample{}
@@ -189,11 +199,16 @@ func (r *rig) record(fault func(*rig)) map[network.Link][]window.Sample {
 		defer p.stop()
 		tasks.Go(func() { every(ctx, lease/5, p.renew) })
 	}
-	time.Sleep(13 * time.Second)
-	if fault != nil {
-		fault(r)
+	for _, p := range r.senders {
+		if c.stalls {
+			tasks.Go(func() { every(ctx, 7*time.Second, func() { p.pause(150 * time.Millisecond) }) })
+		}
 	}
-	time.Sleep(32 * time.Second)
+	time.Sleep(13 * time.Second)
+	if c.fault != nil {
+		c.fault(r)
+	}
+	time.Sleep(2*time.Second + tail)
 	stop()
 	tasks.Wait()
 	return samples

@@ -20,6 +20,7 @@ func TestWire(t *testing.T) {
 	const far = 40 * time.Millisecond // each way
 	for name, c := range map[string]trial{
 		"steady":             {budget: 17e6},
+		"stalls":             {budget: 17e6, stalls: true},
 		"1Mbps":              {budget: 1e6},
 		"1Gbps":              {budget: 1e9},
 		"80ms":               {budget: 17e6, path: network.Impairment{Delay: far}},
