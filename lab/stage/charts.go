@@ -2,6 +2,7 @@ package stage
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/network"
@@ -15,7 +16,7 @@ import (
 const chartPoints = 400
 
 func (r *review) charts() []report.Chart {
-	series := r.result.Series(r.to / chartPoints)
+	series := slices.DeleteFunc(r.result.Series(r.to/chartPoints), func(p tally.Point) bool { return p.At >= r.to })
 	staleness := func(pick func(tally.Figures) float64) []report.Line {
 		return r.regionLines(func(region string) (points []report.Point) {
 			for _, point := range series {
