@@ -2,6 +2,7 @@ package stage
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ func (s *stage) report() *report.Report {
 	r := review{stage: s, result: s.traffic.Result(), figures: report.Figures{}, from: s.WarmUp.Model(s.Setting), to: s.Length()}
 	numbers := r.result.Numbers(r.from, r.to)
 	r.figures = stalenessFigures(numbers.Figures)
+	maps.Copy(r.figures, s.tombstones)
 	r.reviewUsage()
 	r.reviewPublishes()
 	r.reviewPopulations()

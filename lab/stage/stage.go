@@ -64,7 +64,8 @@ type stage struct {
 	start   time.Time
 	running atomic.Bool // start is set
 
-	snapshots []snapshot // written only by monitor, and read once it has returned
+	snapshots  []snapshot // written only by monitor, and read once it has returned
+	tombstones report.Figures
 
 	mutex      sync.Mutex
 	notes      []string
@@ -171,12 +172,20 @@ func (s *stage) perform(ctx context.Context) error {
 	if err := players.Wait(); err != nil {
 		return err
 	}
+	return s.finish(ctx)
+}
+
+func (s *stage) finish(ctx context.Context) (err error) {
 	s.say("writes have stopped; making the last checks")
 	if s.System == scenario.Redis || s.NoBound && s.Policy == "top-k" {
 		s.note("convergence was not checked: this peer does not promise it in any useful time")
 		return s.traffic.Finish(ctx, s.origin, 0)
 	}
-	return s.traffic.Finish(ctx, s.origin, convergeWithin)
+	if err := s.traffic.Finish(ctx, s.origin, convergeWithin); err != nil {
+		return err
+	}
+	s.tombstones, err = s.watchTombstones(ctx)
+	return err
 }
 
 // died records a server's unasked end. Before the clock starts, that ends the run.
