@@ -34,20 +34,23 @@ const (
 // a crash the file is the old one or the new one, whole. The label says what
 // the file holds, and Read must be given the same.
 func Write(folder disk.FS, name, label string, save func(io.Writer) error) error {
-	return disk.Replace(folder, name, func(file io.Writer) error {
-		if _, err := io.WriteString(file, header); err != nil {
-			return err
-		}
-		w := &writer{file: file, chain: xxh3.HashString(label), chunk: make([]byte, lengthBytes)}
-		if err := save(w); err != nil {
-			return err
-		}
-		if len(w.chunk) > lengthBytes {
-			w.flush()
-		}
+	return disk.Replace(folder, name, func(file io.Writer) error { return Encode(file, label, save) })
+}
+
+// Encode is Write to a stream.
+func Encode(file io.Writer, label string, save func(io.Writer) error) error {
+	if _, err := io.WriteString(file, header); err != nil {
+		return err
+	}
+	w := &writer{file: file, chain: xxh3.HashString(label), chunk: make([]byte, lengthBytes)}
+	if err := save(w); err != nil {
+		return err
+	}
+	if len(w.chunk) > lengthBytes {
 		w.flush()
-		return w.err
-	})
+	}
+	w.flush()
+	return w.err
 }
 
 // Read calls load with the contents of a file. The reader hands out only bytes
@@ -59,6 +62,14 @@ func Read(folder disk.FS, name, label string, load func(io.Reader) error) error 
 		return err
 	}
 	defer file.Close()
+	if err := Decode(file, label, load); err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	return nil
+}
+
+// Decode is Read from a stream.
+func Decode(file io.Reader, label string, load func(io.Reader) error) (err error) {
 	r := &reader{file: file, chain: xxh3.HashString(label)}
 	if r.err = r.readHeader(); r.err == nil {
 		err = load(r)
@@ -66,10 +77,7 @@ func Read(folder disk.FS, name, label string, load func(io.Reader) error) error 
 	if r.err != nil && r.err != io.EOF {
 		err = r.err // the cause, whatever load made of it
 	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
-	return nil
+	return err
 }
 
 type writer struct {
