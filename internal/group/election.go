@@ -1,0 +1,188 @@
+package group
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	heartbeatTicks = 2
+	// A leader steps down when it has heard no quorum for one or two spans of quorumTicks.
+	quorumTicks = 20
+	// leaderSilence is how long followers stand by a leader that says nothing.
+	leaderSilence = 800 * time.Millisecond
+	// seatStagger keeps the seats from campaigning together and splitting the vote.
+	seatStagger = 150 * time.Millisecond
+	// settleTime is how long a member leads before it hands over to the first seat.
+	settleTime = 2 * time.Second
+	// stallTime is how long a leader may apply nothing of its backlog before it resigns.
+	stallTime = 5 * time.Second
+)
+
+// election decides when a follower campaigns. Raft's own timer is left unwound,
+// because it draws on crypto/rand and so could not be replayed.
+type election struct {
+	leader              uint64
+	heardAt, campaignAt time.Duration
+	term                uint64
+	// barren counts terms since the last leader. Each makes the next wait longer,
+	// so that elections end even on disks that are slow to fsync.
+	barren int
+}
+
+// reign is the time for which a member leads in one term.
+type reign struct {
+	term      uint64
+	began     time.Duration
+	proposals []proposal
+	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.
+	leaseEnd time.Duration
+	leased   bool
+	// handed is how far the log was handed to the machine at the last tick, and
+	// movedAt the last tick at which that had moved or there was nothing to hand.
+	handed  uint64
+	movedAt time.Duration
+}
+
+func (m *member) resetElection(now time.Duration) {
+	m.term = m.hard.Term
+	m.postpone(now)
+	if m.roster.Seats[0].ID == m.id {
+		m.campaignAt = now // harmless beside a live leader, and it spreads the first leaders evenly
+	}
+}
+
+func (m *member) postpone(now time.Duration) {
+	turn := time.Duration(max(m.roster.seatOf(m.name()), 0)) * seatStagger
+	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
+	m.campaignAt = now + time.Duration(max(m.barren, 1))*leaderSilence + TickEvery + turn + jitter
+}
+
+// heed notes a message that Raft has just taken, if it came from the leader.
+func (m *member) heed(now time.Duration, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= m.hard.Term {
+			m.heardAt, m.barren, m.term = now, 0, message.GetTerm()
+			m.postpone(now)
+		}
+	}
+}
+
+func (m *member) follow(now time.Duration) {
+	if m.leader != raft.None && now-m.heardAt > leaderSilence {
+		_ = m.raft.ForgetLeader() // cannot fail
+	}
+	if now >= m.campaignAt && m.last.compare(m.floor) >= 0 {
+		_ = m.raft.Campaign() // cannot fail; it starts with a pre-vote, which disturbs nobody
+		m.campaignAt = now + seatStagger + time.Duration(m.node.options.Random.Int64N(int64(seatStagger)))
+	}
+}
+
+// observe follows Raft's changes of term and role.
+func (m *member) observe(now time.Duration) {
+	status := m.raft.BasicStatus()
+	if m.term != m.hard.Term {
+		m.term, m.barren = m.hard.Term, min(m.barren+1, 4)
+		m.postpone(now)
+	}
+	m.leader = status.Lead
+	leading := status.RaftState == raft.StateLeader
+	if m.reign != nil && (!leading || m.reign.term != m.hard.Term) {
+		m.abdicate()
+		m.postpone(now)
+	}
+	if leading && m.reign == nil {
+		m.reign, m.barren = &reign{term: m.hard.Term, began: now, movedAt: now}, 0
+		m.log.Info("leading", "term", m.hard.Term)
+	}
+}
+
+func (m *member) abdicate() {
+	if m.reign == nil {
+		return
+	}
+	m.log.Info("no longer leading", "term", m.reign.term)
+	m.failRequests()
+	if m.reign.leased {
+		m.onMachine(func(time.Duration) { m.machine.SetLeading(false) }, nil)
+	}
+	m.reign = nil
+}
+
+// established reports whether the member leads, and has applied all of earlier terms.
+func (m *member) established() bool { return m.reign != nil && m.handed.Term == m.reign.term }
+
+func (m *member) lead(now time.Duration) {
+	r := m.reign
+	for id, progress := range m.progress() {
+		if progress.State == tracker.StateSnapshot {
+			m.raft.ReportSnapshot(id, raft.SnapshotFailure) // so that the offer is repeated until it is needless
+		}
+	}
+	m.promote()
+	if m.handed.Index != r.handed || m.handed == m.last {
+		r.handed, r.movedAt = m.handed.Index, now
+	} else if now-r.movedAt > stallTime && m.hard.Commit > m.handed.Index {
+		// The others commit, and this node's disk or machine is stuck.
+		r.movedAt = now
+		m.resign()
+	}
+	m.raft.Tick()
+}
+
+// progress returns Raft's view of the other members. Its order must not matter.
+func (m *member) progress() map[uint64]tracker.Progress {
+	all := make(map[uint64]tracker.Progress, seats)
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != m.id {
+			all[id] = progress
+		}
+	})
+	return all
+}
+
+// keepsUp reports whether another member has all that was applied by the last tick.
+func (m *member) keepsUp(id uint64) bool {
+	progress := m.progress()[id]
+	return progress.State == tracker.StateReplicate && progress.Match >= m.reign.handed
+}
+
+// handBack returns leadership to the first seat, which has just said that it is warm.
+func (m *member) handBack(now time.Duration, id uint64) {
+	if first := m.roster.Seats[0]; m.established() && first.ID == id && first.Voter && now-m.reign.began > settleTime && m.keepsUp(id) {
+		m.raft.TransferLeader(id)
+		m.drive(now)
+	}
+}
+
+// resign passes leadership to the voter with the longest log, and reports whether there is one.
+func (m *member) resign() bool {
+	var heir, longest uint64
+	progress := m.progress()
+	for _, s := range m.roster.Seats {
+		if p := progress[s.ID]; s.Voter && p.Match > longest {
+			heir, longest = s.ID, p.Match
+		}
+	}
+	if heir != raft.None {
+		m.raft.TransferLeader(heir)
+	}
+	return heir != raft.None
+}
+
+// Resign starts to pass on the groups that this node leads, so that it can stop
+// without an election's wait. It reports whether any is still to be passed on.
+func (n *Node) Resign(now time.Duration) (leading bool) {
+	for _, g := range n.groups {
+		g.leaving = true
+		if m := g.member; m != nil && m.reign != nil {
+			leading = m.resign() || leading
+			m.drive(now)
+		}
+	}
+	return leading
+}

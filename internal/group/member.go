@@ -1,0 +1,298 @@
+package group
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/wal"
+)
+
+// quietLogger drops Raft's own account of events, but still panics where Raft does.
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// member is one Raft id, from the time that it takes a seat until it is given up.
+//
+// Invariant: storage.base.Index <= saved <= handed.Index <= hard.Commit <= last.Index.
+type member struct {
+	*group
+	id uint64
+	// raft is nil while the member restarts or fetches a snapshot.
+	raft    *raft.RawNode
+	storage *storage
+	// hard and last include what is still on its way to the disk.
+	hard     wal.State
+	last     position
+	unsynced int
+	// generation counts restarts, of which only the last takes effect.
+	generation int
+	// handed is the last entry passed to the machine's lane, and roster is as of that entry.
+	handed  position
+	roster  roster
+	pending []pendingRoster
+	// saved is the index that the checkpoint covers.
+	saved uint64
+
+	// Until it is admitted the member takes no Raft message and sends none. After
+	// that it helps to elect only logs that reach floor. See rejoin.go.
+	admitted bool
+	floor    position
+
+	election
+	confirmations
+	reign   *reign // nil unless it leads
+	fetchAt time.Duration
+}
+
+type pendingRoster struct {
+	index uint64
+	roster
+}
+
+// stop discards the RawNode. Whatever it is owed by the disk or the machine is ignored.
+func (m *member) stop() {
+	m.abdicate()
+	m.failRequests()
+	m.raft, m.leader = nil, raft.None
+}
+
+// restart makes a new RawNode once hard, w and all earlier writes are durable.
+// It is how a term, a vote or a log is changed from outside Raft.
+func (m *member) restart(w *wal.Write) {
+	m.stop()
+	if w == nil {
+		w = &wal.Write{}
+	}
+	m.generation++
+	generation := m.generation
+	m.persist(w, func(now time.Duration) {
+		if m.generation == generation && m.group.member == m {
+			m.start(now)
+		}
+	})
+}
+
+func (m *member) start(now time.Duration) {
+	m.storage.hard, m.storage.roster = m.hard, m.roster
+	var err error
+	m.raft, err = raft.NewRawNode(&raft.Config{
+		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 256, MaxInflightBytes: 16 << 20,
+		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
+	})
+	m.node.fail(err)
+	m.resetElection(now)
+	m.drive(now)
+}
+
+// persist writes w with the member's hard state.
+func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
+	if w != nil {
+		w.Group, w.State = m.number, m.hard
+		for _, e := range w.Entries {
+			m.last = position{e.GetTerm(), e.GetIndex()}
+			m.notePending(e)
+		}
+	}
+	m.unsynced++
+	m.node.write(w, func(now time.Duration, stored []wal.Entry) {
+		if m.unsynced--; w != nil {
+			m.storage.append(stored, w.Entries)
+		}
+		then(now)
+	})
+}
+
+// notePending keeps pending in step with an entry that goes at the end of the log.
+func (m *member) notePending(e *raftpb.Entry) {
+	m.pending = slices.DeleteFunc(m.pending, func(p pendingRoster) bool { return p.index >= e.GetIndex() })
+	if e.GetType() != raftpb.EntryConfChange {
+		return
+	}
+	var change raftpb.ConfChange
+	next := pendingRoster{index: e.GetIndex()}
+	if proto.Unmarshal(e.Data, &change) != nil || json.Unmarshal(change.Context, &next.roster) != nil {
+		m.node.fail(fmt.Errorf("group %d: entry %d is not a roster", m.number, e.GetIndex()))
+	}
+	m.pending = append(m.pending, next)
+}
+
+// latestRoster is the last roster in the log, committed or not.
+func (m *member) latestRoster() roster {
+	if len(m.pending) > 0 {
+		return m.pending[len(m.pending)-1].roster
+	}
+	return m.roster
+}
+
+func (m *member) tick(now time.Duration) {
+	if m.raft == nil {
+		return
+	}
+	m.poll()
+	if !m.admitted {
+		return
+	}
+	if m.reign != nil {
+		m.lead(now)
+	} else {
+		m.follow(now)
+	}
+	m.drive(now)
+	m.confirmRegularly(now)
+	m.drive(now)
+}
+
+func (m *member) poll() {
+	if m.polling || m.handed.Index == 0 {
+		return
+	}
+	m.polling = true
+	var condition Condition
+	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
+		m.polling, m.condition = false, condition
+		if condition.Note != nil && m.reign != nil {
+			_ = m.propose(now, condition.Note, nil) // notes may be lost
+		}
+	})
+}
+
+func (m *member) receive(now time.Duration, from string, message *raftpb.Message) {
+	if m.raft == nil || !m.admitted || message.GetTo() != m.id || !m.screen(now, from, message) {
+		return
+	}
+	_ = m.raft.Step(message) // it refuses only messages from ids that have left
+	m.heed(now, message)
+	m.drive(now)
+}
+
+// screen reports whether Raft may see a message.
+func (m *member) screen(now time.Duration, from string, message *raftpb.Message) bool {
+	current := message.GetTerm() >= m.hard.Term
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return m.electable(message)
+	case raftpb.MsgHeartbeat:
+		// A leader names as committed only an entry that this member has acknowledged.
+		committed := position{message.GetLogTerm(), message.GetCommit()}
+		if current && committed.Index > m.hard.Commit && !m.storage.holds(committed) {
+			m.vacate(fmt.Sprintf("it acknowledged entry %d and no longer has it, so its disk went back in time", committed.Index))
+			return false
+		}
+	case raftpb.MsgAppResp:
+		// An id must not help to commit its own removal: its copy is about to be given up.
+		return m.latestRoster().has(message.GetFrom())
+	case raftpb.MsgReadIndex:
+		return m.established() // or Raft would queue it without limit
+	case raftpb.MsgSnap:
+		if offered := message.GetSnapshot().GetMetadata().GetIndex(); current && offered > m.hard.Commit {
+			m.fetch(now, from, offered)
+			return false
+		}
+	}
+	return true
+}
+
+// drive carries out all that Raft wants done.
+func (m *member) drive(now time.Duration) {
+	for m.raft != nil && m.node.err == nil && m.raft.HasReady() {
+		ready := m.raft.Ready()
+		var write *wal.Write
+		if state := ready.HardState; state != nil {
+			m.hard = wal.State{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+		}
+		if ready.MustSync {
+			write = &wal.Write{Entries: ready.Entries}
+		}
+		m.observe(now)
+		var afterSync []*raftpb.Message
+		var toApply *raftpb.Message
+		for _, message := range ready.Messages {
+			switch {
+			case message.GetType() == raftpb.MsgStorageAppend:
+				afterSync = append(afterSync, message.Responses...)
+			case message.GetType() == raftpb.MsgStorageApply:
+				toApply = message
+			case m.mustWaitForDisk(message):
+				afterSync = append(afterSync, message)
+			default:
+				m.deliver(message)
+			}
+		}
+		if write != nil || len(afterSync) > 0 && m.unsynced > 0 {
+			m.persist(write, m.deliverLater(afterSync))
+		} else {
+			m.deliver(afterSync...)
+		}
+		if toApply != nil {
+			m.apply(toApply)
+		}
+		m.takeConfirmations(now, ready.ReadStates)
+	}
+}
+
+// mustWaitForDisk holds back two kinds of message that Raft would send at once.
+// A candidate's term must outlive a crash, because a voter that has forgotten its
+// vote learns the term from it. And a learner's log must never be ahead of every
+// voter's, because it could then set a floor that no candidate reaches.
+func (m *member) mustWaitForDisk(message *raftpb.Message) bool {
+	to, _ := m.roster.find(message.GetTo())
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgApp && !to.Voter
+}
+
+func (m *member) deliverLater(messages []*raftpb.Message) func(now time.Duration) {
+	owed := m.raft
+	return func(now time.Duration) {
+		if m.raft == owed {
+			m.deliver(messages...)
+			m.drive(now)
+		}
+	}
+}
+
+func (m *member) deliver(messages ...*raftpb.Message) {
+	for _, message := range messages {
+		switch kind := message.GetType(); {
+		case message.GetTo() == m.id:
+			_ = m.raft.Step(message) // it refuses only if this id has left
+			continue
+		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
+			continue
+		case kind == raftpb.MsgHeartbeat:
+			m.nameCommitted(message)
+		}
+		if to, ok := m.nodeOf(message.GetTo()); ok {
+			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
+		}
+	}
+}
+
+// nameCommitted adds to a heartbeat the term of its commit index. Raft alone would have
+// a rolled-back follower commit whatever it holds there, or panic if it holds nothing.
+func (m *member) nameCommitted(heartbeat *raftpb.Message) {
+	index := min(heartbeat.GetCommit(), m.handed.Index)
+	term, err := m.storage.Term(index)
+	if err != nil {
+		index = 0
+	}
+	heartbeat.Commit, heartbeat.LogTerm = new(index), new(term)
+}
+
+// nodeOf also knows ids that are newer than the member's roster, since one may lead.
+func (m *member) nodeOf(id uint64) (string, bool) {
+	for _, r := range []roster{m.roster, m.latestRoster(), m.known} {
+		if s, ok := r.find(id); ok {
+			return s.Node, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,174 @@
+package group
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Message goes from one node to another about one group. It has one of raft,
+// question and answer, and is never changed once sent.
+type Message struct {
+	Group    int
+	era      uint64
+	raft     *raftpb.Message
+	question *question
+	answer   *answer
+}
+
+// question asks a node where it stands in a group.
+type question struct {
+	// Start names this run of the asker. An answer that repeats it was given after the run began.
+	Start uint64
+	// Silent says that the asker counts in no quorum yet, and wants a leader's confirmation.
+	Silent bool
+	// Claim asks the leader to give the asker's seat to this new id, if the roster
+	// is still Seen. The condition makes a late or repeated claim harmless.
+	Claim uint64
+	Seen  roster
+}
+
+type answer struct {
+	Start uint64
+	// Roster is the newest that the node knows to be committed.
+	Roster roster
+	// ID is zero if the node has no member. Lost then says that it once had one.
+	ID   uint64
+	Lost bool
+	Term uint64
+	// Last includes entries that are not yet durable.
+	Last position
+	// Pending are the rosters in the log that have not been applied.
+	Pending []roster
+	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.
+	Confirmed bool
+	// Warm says that the member could take over at no cost.
+	Warm bool
+}
+
+const (
+	kindRaft = iota
+	kindQuestion
+	kindAnswer
+)
+
+const envelopeBytes = 1 + 4 + 8
+
+var errMalformed = errors.New("malformed message")
+
+// Bulky reports whether the message belongs with entries. Keep others apart from
+// those, or a dense layer will hold up heartbeats.
+func (m Message) Bulky() bool {
+	return m.raft.GetType() == raftpb.MsgApp || m.raft.GetType() == raftpb.MsgTimeoutNow
+}
+
+// Size is roughly the memory that the message holds on to.
+func (m Message) Size() int {
+	size := 256
+	for _, e := range m.raft.GetEntries() {
+		size += entryOverhead + len(e.Data)
+	}
+	return size
+}
+
+// Encode returns the message in pieces, so that entries need no copying:
+//
+//	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
+//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data
+func (m Message) Encode() [][]byte {
+	front := make([]byte, envelopeBytes, 128)
+	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
+	binary.LittleEndian.PutUint64(front[5:], m.era)
+	switch {
+	case m.question != nil:
+		front[0] = kindQuestion
+		return [][]byte{append(front, toJSON(m.question)...)}
+	case m.answer != nil:
+		front[0] = kindAnswer
+		return [][]byte{append(front, toJSON(m.answer)...)}
+	}
+	r := m.raft
+	bare := &raftpb.Message{
+		Type: r.Type, To: r.To, From: r.From, Term: r.Term, LogTerm: r.LogTerm, Index: r.Index, Commit: r.Commit,
+		Snapshot: r.Snapshot, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
+	}
+	pieces := make([][]byte, 1, 1+2*len(r.Entries))
+	for _, e := range r.Entries {
+		bare.Entries = append(bare.Entries, &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type})
+		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(e.Data))), e.Data)
+	}
+	front, err := proto.MarshalOptions{}.MarshalAppend(append(front, 0, 0, 0, 0), bare)
+	if err != nil {
+		panic(err) // it has no required fields and no strings
+	}
+	binary.LittleEndian.PutUint32(front[envelopeBytes:], uint32(len(front)-envelopeBytes-4))
+	pieces[0] = front
+	return pieces
+}
+
+// Decode is the inverse of Encode. The message keeps parts of frame.
+func Decode(frame []byte) (m Message, err error) {
+	if len(frame) < envelopeBytes {
+		return Message{}, errMalformed
+	}
+	m.Group, m.era = int(binary.LittleEndian.Uint32(frame[1:])), binary.LittleEndian.Uint64(frame[5:])
+	switch body := frame[envelopeBytes:]; frame[0] {
+	case kindQuestion:
+		m.question = &question{}
+		err = json.Unmarshal(body, m.question)
+	case kindAnswer:
+		m.answer = &answer{}
+		err = json.Unmarshal(body, m.answer)
+	case kindRaft:
+		m.raft, err = decodeRaft(body)
+	default:
+		err = fmt.Errorf("unknown kind %d", frame[0])
+	}
+	if err != nil {
+		return Message{}, fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return m, nil
+}
+
+func decodeRaft(body []byte) (*raftpb.Message, error) {
+	bare, body, err := cutPiece(body)
+	if err != nil {
+		return nil, err
+	}
+	r := &raftpb.Message{}
+	if err := proto.Unmarshal(bare, r); err != nil {
+		return nil, err
+	}
+	for i, e := range r.Entries {
+		if e.Data, body, err = cutPiece(body); err != nil {
+			return nil, err
+		}
+		if r.GetType() == raftpb.MsgApp && e.GetIndex() != r.GetIndex()+1+uint64(i) {
+			return nil, errors.New("entries are not consecutive")
+		}
+	}
+	switch r.GetType() {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:
+		if r.GetTerm() > 0 {
+			return r, nil
+		}
+	case raftpb.MsgReadIndex:
+		if len(r.Entries) == 1 {
+			return r, nil
+		}
+	}
+	return nil, fmt.Errorf("no member sends such a %v", r.GetType())
+}
+
+func cutPiece(src []byte) (piece, rest []byte, err error) {
+	if len(src) < 4 || uint64(binary.LittleEndian.Uint32(src)) > uint64(len(src)-4) {
+		return nil, nil, errors.New("it is cut short")
+	}
+	end := 4 + int(binary.LittleEndian.Uint32(src))
+	return src[4:end:end], src[end:], nil
+}

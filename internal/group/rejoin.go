@@ -1,0 +1,245 @@
+package group
+
+// Raft assumes that a member remembers its votes and its entries. A disk that comes
+// back old, with valid checksums, breaks that without a sign. So every start is
+// treated as if it had happened, and the member stays silent until it has learned
+// bounds on what it may have forgotten:
+//
+//   - a term that is at least any in which it voted. It spends its vote in that term.
+//   - a floor: a log position that covers every entry that its acknowledgements have
+//     committed or still may. It helps to elect no log short of that, its own included.
+//
+// One answer gives both if it comes from a leader that a quorum confirmed after the
+// question, since the silent member was no part of that quorum. Otherwise it takes an
+// answer from every other voter: one of them shared each quorum that the member was in.
+//
+// Its later acknowledgements need no such care. To acknowledge an entry is to hold
+// the leader's whole log up to it.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	askEagerly = 100 * time.Millisecond
+	askIdly    = 500 * time.Millisecond
+	// absence is how long a node must go without answering to be taken for down.
+	absence = 3 * time.Second
+)
+
+type heard struct {
+	*answer
+	at time.Duration
+}
+
+// ask questions the other nodes. It goes on after admission, more slowly, because
+// answers also spread rosters and say who is up and warm.
+func (g *group) ask(now time.Duration) {
+	if now < g.askAt {
+		return
+	}
+	m := g.member
+	g.askAt = now + askIdly
+	if g.waiting != "" || m != nil && m.last.compare(m.floor) < 0 {
+		g.askAt = now + askEagerly
+	}
+	q := &question{Start: g.node.start, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
+	// If no seated node answers, the group may have moved on to nodes not known here.
+	widely := !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
+	for _, node := range g.node.options.Nodes {
+		if node != g.name() && (widely || g.waiting != "" || g.known.seatOf(node) >= 0) {
+			g.node.send(node, Message{Group: g.number, question: q})
+		}
+	}
+}
+
+// up reports whether another node has answered lately.
+func (g *group) up(now time.Duration, node string) bool {
+	a, ok := g.answers[node]
+	return ok && now-a.at < absence
+}
+
+// seated reports whether another node has answered lately as a member.
+func (g *group) seated(now time.Duration, node string) bool {
+	return g.up(now, node) && g.known.has(g.answers[node].ID)
+}
+
+func (g *group) answerQuestion(now time.Duration, from string, q *question) {
+	reply := func(now time.Duration, confirmed bool) {
+		a := g.standing(now)
+		a.Start, a.Confirmed = q.Start, confirmed
+		g.node.send(from, Message{Group: g.number, answer: a})
+	}
+	reply(now, false)
+	if m := g.member; m != nil && m.established() {
+		if q.Silent {
+			m.confirm(now, confirmation{onQuorum: func(now time.Duration) { reply(now, true) }})
+		}
+		m.grantClaim(from, q)
+		m.drive(now)
+	}
+}
+
+func (g *group) standing(now time.Duration) *answer {
+	a := &answer{Roster: g.known, Lost: g.lost}
+	if m := g.member; m != nil {
+		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
+		a.Warm = g.condition.Warm && !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime
+		for _, p := range m.pending {
+			a.Pending = append(a.Pending, p.roster)
+		}
+	}
+	return a
+}
+
+func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
+	if a.Start != g.node.start {
+		return
+	}
+	g.answers[from] = heard{a, now}
+	g.learn(a.Roster)
+	if m := g.member; m != nil && a.Confirmed && a.Roster.has(m.id) && a.Roster.Era == g.known.Era {
+		m.admit(a.Term, a.Last)
+	}
+	g.reconsider(now)
+	if m := g.member; m != nil && a.Warm {
+		m.handBack(now, a.ID)
+	}
+}
+
+// reconsider takes the next step toward a place in the group, and notes what it waits for.
+func (g *group) reconsider(now time.Duration) {
+	if m := g.member; m != nil && !g.known.has(m.id) {
+		g.vacate("its seat has gone to another")
+	}
+	var waiting string
+	if g.member == nil {
+		waiting = g.seekSeat()
+	} else {
+		waiting = g.member.seekAdmission()
+	}
+	if waiting == "" || g.waiting == "" {
+		g.waitingSince, g.warned = now, false
+	}
+	if g.waiting == "" && waiting != "" {
+		g.askAt = 0
+	}
+	if g.waiting = waiting; !g.warned && now-g.waitingSince > absence {
+		g.warned = true
+		g.log.Warn("waiting to join the group", "reason", waiting)
+	}
+}
+
+// survey is what the answers so far add up to.
+type survey struct {
+	term  uint64
+	floor position
+	// Of the other voters' nodes: those not heard from, those that have never had
+	// a member, and those that answered with the member that the roster names.
+	missing, blank, present []string
+}
+
+// survey covers every node that is a voter, or would be if a roster in anyone's log is committed.
+func (g *group) survey(own *answer) (s survey) {
+	rosters := []roster{g.known}
+	all := []*answer{own}
+	for _, node := range slices.Sorted(maps.Keys(g.answers)) {
+		all = append(all, g.answers[node].answer)
+	}
+	for _, a := range all {
+		for _, r := range a.Pending {
+			if r.newerThan(g.known) {
+				rosters = append(rosters, r)
+			}
+		}
+	}
+	voters := map[string][]uint64{}
+	for _, r := range rosters {
+		for _, seat := range r.Seats {
+			if seat.Voter && seat.Node != g.name() {
+				voters[seat.Node] = append(voters[seat.Node], seat.ID)
+			}
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(voters)) {
+		switch a, ok := g.answers[node]; {
+		case !ok:
+			s.missing = append(s.missing, node)
+		case slices.Contains(voters[node], a.ID):
+			s.present = append(s.present, node)
+			s.term = max(s.term, a.Term)
+			if a.Last.compare(s.floor) > 0 {
+				s.floor = a.Last
+			}
+		case a.ID == 0 && !a.Lost:
+			s.blank = append(s.blank, node)
+		}
+	}
+	return s
+}
+
+func (m *member) seekAdmission() (waiting string) {
+	if m.admitted && m.last.compare(m.floor) >= 0 {
+		return ""
+	}
+	s := m.survey(m.standing(0))
+	switch {
+	case m.disputed() != "":
+		return fmt.Sprintf("%s placed the group on other nodes: list origin.nodes in the same order everywhere, and start from empty folders", m.disputed())
+	case len(s.missing) > 0 && m.admitted:
+		return fmt.Sprintf("its log is behind, and it needs a leader or %s to catch up from", list(s.missing))
+	case len(s.missing) > 0:
+		return fmt.Sprintf("it has restarted and cannot trust its disk until a leader vouches for it or %s answers: "+
+			"start that node, or if it is gone for good see `freshet override`", list(s.missing))
+	case len(s.blank) > 0 && !m.admitted && max(s.floor.Index, m.last.Index) <= founding.Index:
+		return fmt.Sprintf("%s has yet to found the group", list(s.blank))
+	}
+	m.admit(s.term, s.floor)
+	return ""
+}
+
+// disputed names a node that founded the group with a different roster.
+func (g *group) disputed() (node string) {
+	for name, a := range g.answers {
+		if a.Roster != g.known && !g.known.newerThan(a.Roster) {
+			node = min(cmp.Or(node, name), name)
+		}
+	}
+	return node
+}
+
+// admit ends the member's silence. Later calls can only lower the floor: each one
+// is sound, and an earlier one may count entries that died with their leader.
+func (m *member) admit(term uint64, floor position) {
+	if m.admitted {
+		if floor.compare(m.floor) < 0 {
+			m.floor = floor
+		}
+		return
+	}
+	m.admitted, m.floor = true, floor
+	m.raiseTerm(term)
+	m.restart(nil)
+	m.log.Info("member admitted", "term", m.hard.Term, "last", m.last.Index, "floor", floor.Index)
+}
+
+// raiseTerm moves to at least the given term, with no vote left to give in it.
+func (m *member) raiseTerm(term uint64) {
+	if term > m.hard.Term || m.hard.Vote == 0 {
+		m.hard.Term, m.hard.Vote = max(term, m.hard.Term), m.id
+	}
+}
+
+// electable reports whether a request for votes, this member's or another's, reaches the floor.
+func (m *member) electable(request *raftpb.Message) bool {
+	return position{request.GetLogTerm(), request.GetIndex()}.compare(m.floor) >= 0
+}
+
+func list(nodes []string) string { return strings.Join(nodes, " and ") }

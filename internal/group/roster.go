@@ -1,0 +1,136 @@
+package group
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// seats is the size of a group.
+const seats = 3
+
+// founding is where every group's log starts. Because it is past index zero,
+// a member with a new id is always sent a snapshot, which carries the roster.
+var founding = position{Term: 1, Index: 1}
+
+// position names a log entry.
+type position struct{ Term, Index uint64 }
+
+// compare orders logs by their last positions, as Raft's elections do.
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// seat is a node's place in a group. An id that has left its seat never returns.
+type seat struct {
+	Node  string
+	ID    uint64 // zero until the node claims the seat
+	Voter bool
+}
+
+// roster says who is in a group. It changes through the group's log, one voter
+// at a time. The first seat leads whenever it can.
+type roster struct {
+	// Era rises when an operator has one member go on alone. Members of different
+	// eras ignore each other's Raft messages.
+	Era uint64
+	// Generation counts changes, from 1 at the founding. Zero means no roster.
+	Generation uint64
+	Seats      [seats]seat
+}
+
+// foundingRoster puts a group on three neighbouring nodes, so that both seats
+// and first seats are spread evenly.
+func foundingRoster(group int, nodes []string) roster {
+	r := roster{Generation: 1}
+	for i := range r.Seats {
+		r.Seats[i] = seat{Node: nodes[(group+i)%len(nodes)], ID: uint64(i + 1), Voter: true}
+	}
+	return r
+}
+
+func (r roster) newerThan(other roster) bool {
+	return cmp.Or(cmp.Compare(r.Era, other.Era), cmp.Compare(r.Generation, other.Generation)) > 0
+}
+
+// seatOf returns the number of a node's seat, or -1.
+func (r roster) seatOf(node string) int {
+	return slices.IndexFunc(r.Seats[:], func(s seat) bool { return s.Node == node })
+}
+
+func (r roster) find(id uint64) (seat, bool) {
+	for _, s := range r.Seats {
+		if s.ID == id && id != 0 {
+			return s, true
+		}
+	}
+	return seat{}, false
+}
+
+func (r roster) has(id uint64) bool {
+	_, found := r.find(id)
+	return found
+}
+
+func (r roster) voters() (count int) {
+	for _, s := range r.Seats {
+		if s.Voter {
+			count++
+		}
+	}
+	return count
+}
+
+// with returns the next roster, in which one seat has changed.
+func (r roster) with(number int, s seat) roster {
+	r.Generation++
+	r.Seats[number] = s
+	return r
+}
+
+func (r roster) confState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, s := range r.Seats {
+		if s.Voter {
+			state.Voters = append(state.Voters, s.ID)
+		} else if s.ID != 0 {
+			state.Learners = append(state.Learners, s.ID)
+		}
+	}
+	return state
+}
+
+// changesTo lists what Raft must be told to get from r to next. Additions come
+// first, so that there is always a voter.
+func (r roster) changesTo(next roster) (changes []*raftpb.ConfChange) {
+	for _, s := range next.Seats {
+		if old, _ := r.find(s.ID); s.ID != 0 && old != s {
+			kind := raftpb.ConfChangeAddLearnerNode
+			if s.Voter {
+				kind = raftpb.ConfChangeAddNode
+			}
+			changes = append(changes, &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(s.ID)})
+		}
+	}
+	for _, s := range r.Seats {
+		if s.ID != 0 && !next.has(s.ID) {
+			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(s.ID)})
+		}
+	}
+	return changes
+}
+
+// asChange wraps r for the log. Raft sees that the entry changes membership,
+// and so allows only one at a time; changesTo later says how.
+func (r roster) asChange() *raftpb.ConfChange { return &raftpb.ConfChange{Context: toJSON(r)} }
+
+// toJSON encodes the small, rare records of this package, none of which can fail.
+func toJSON(record any) []byte {
+	text, err := json.Marshal(record)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}

@@ -1,0 +1,96 @@
+package group
+
+import (
+	"fmt"
+	"time"
+)
+
+// Status is one node's view of one group.
+type Status struct {
+	Group int
+	// Seated says that the node has a seat, whether or not it can fill it yet.
+	Seated bool
+	// Voting says that the node's member counts in quorums.
+	Voting  bool
+	Leading bool
+	// Leader is empty if the node knows of none.
+	Leader              string
+	Term, Applied, Last uint64
+	// Members lists the seats, such as "origin-1" or "origin-2 (learner)".
+	Members []string
+	Voters  int
+	// Waiting says why the node cannot play its part, and what to do. It is empty if it can.
+	Waiting string
+}
+
+// Status describes every group.
+func (n *Node) Status(now time.Duration) []Status {
+	all := make([]Status, len(n.groups))
+	for i, g := range n.groups {
+		s := Status{Group: i, Seated: g.known.seatOf(g.name()) >= 0, Members: g.known.describe(), Voters: g.known.voters(), Waiting: g.waiting}
+		if g.loading {
+			s.Waiting = "it is loading its checkpoint"
+		}
+		if m := g.member; m != nil {
+			self, _ := m.roster.find(m.id)
+			s.Voting, s.Leading = m.admitted && self.Voter, m.reign != nil
+			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
+			s.Leader, _ = m.nodeOf(m.leader)
+			if s.Waiting == "" {
+				s.Waiting = m.hindrance(now)
+			}
+		}
+		all[i] = s
+	}
+	return all
+}
+
+// Terms returns the term of each group that this node leads.
+func (n *Node) Terms() map[uint32]uint64 {
+	terms := map[uint32]uint64{}
+	for _, g := range n.groups {
+		if m := g.member; n.err == nil && m != nil && m.reign != nil {
+			terms[uint32(g.number)] = m.reign.term
+		}
+	}
+	return terms
+}
+
+// hindrance says what holds up a member that has been admitted.
+func (m *member) hindrance(now time.Duration) string {
+	var down, empty []string
+	for _, s := range m.known.Seats {
+		switch {
+		case s.Node == m.name():
+		case !m.up(now, s.Node):
+			down = append(down, s.Node)
+		case !m.seated(now, s.Node):
+			empty = append(empty, s.Node)
+		}
+	}
+	switch {
+	case m.raft == nil && m.saving:
+		return "it is fetching a snapshot"
+	case m.roster.voters() < 2:
+		return "the group has one voter, and takes no publishes until a second has caught up"
+	case m.leader != 0:
+		return ""
+	case len(down) > 0:
+		return fmt.Sprintf("there is no leader, and no answer from %s: start what is down, or if it is gone for good see `freshet override`", list(down))
+	case len(empty) > 1:
+		return fmt.Sprintf("there is no leader, and %s have lost their data: restore a disk, or see `freshet override`", list(empty))
+	}
+	return "the group is electing a leader"
+}
+
+func (r roster) describe() (members []string) {
+	for _, s := range r.Seats {
+		switch {
+		case s.Voter:
+			members = append(members, s.Node)
+		case s.Node != "":
+			members = append(members, s.Node+" (learner)")
+		}
+	}
+	return members
+}
