@@ -31,15 +31,16 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 }
 
 // OpenWriter moves a writer to a new epoch in every group. The epoch is a
-// version of group 0, so no two callers get the same one.
+// version of group 0, so no two callers get the same one. Taking it changes
+// nothing, so a first attempt that lands late cannot fence the second.
 func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
-	epoch, err = f.Publish(ctx, &freshetv1.PublishToGroupRequest{Stamp: &freshetv1.Stamp{Writer: writer}})
+	epoch, err = f.Publish(ctx, &freshetv1.PublishToGroupRequest{})
 	if err != nil {
 		return 0, err
 	}
 	stamp := &freshetv1.Stamp{Writer: writer, Epoch: epoch}
 	calls, ctx := errgroup.WithContext(ctx)
-	for group := 1; group < groups; group++ {
+	for group := range groups {
 		calls.Go(func() error {
 			_, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(group), Stamp: stamp})
 			return err

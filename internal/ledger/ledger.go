@@ -1,0 +1,215 @@
+// Package ledger is the state machine of one Raft group. It decides whether a
+// committed publish takes effect, gives it a version, and puts its rows into the
+// node's copies of the group's partitions.
+//
+// Those decisions are made when an entry is applied, not when it is proposed, so
+// every member makes the same ones, whichever leader took the request.
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// maxNoteBytes is where an entry of notes stops. Other partitions get their turn in the next.
+const maxNoteBytes = 4 << 20
+
+// Ledger is a group.Machine.
+type Ledger struct {
+	node  *replica.Node
+	shape batch.Shape
+	group int
+
+	version row.Version
+	writers writers
+	leading bool
+	// nextNote is the copy whose turn it is.
+	nextNote int
+	// writes is scratch space for each copy.
+	writes [][]replica.Write
+
+	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
+	swapping sync.RWMutex
+	// copies are the group's partitions in rising order, or nil while the ledger is dropped.
+	copies []*replica.Copy
+	// incarnation counts resets and loads, which end any Image or View made before them.
+	incarnation int
+}
+
+// New returns the ledger of a group, which holds nothing until it is reset or loaded.
+func New(node *replica.Node, shape batch.Shape, group int) *Ledger {
+	return &Ledger{node: node, shape: shape, group: group}
+}
+
+func (l *Ledger) partition(i int) partition.ID { return partition.ID(l.group + i*l.shape.Groups) }
+
+// copyOf returns the place of a partition in copies.
+func (l *Ledger) copyOf(p partition.ID) (int, bool) {
+	i := int(p) / l.shape.Groups
+	return i, p.Group(l.shape.Groups) == l.group && i < len(l.copies)
+}
+
+// Reset is part of group.Machine.
+func (l *Ledger) Reset(now time.Duration) {
+	l.Drop()
+	l.swapping.Lock()
+	defer l.swapping.Unlock()
+	for i := 0; int(l.partition(i)) < l.shape.Partitions; i++ {
+		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
+	}
+	l.version, l.writers, l.writes = 0, writers{}, make([][]replica.Write, len(l.copies))
+}
+
+// Drop is part of group.Machine.
+func (l *Ledger) Drop() {
+	l.swapping.Lock()
+	defer l.swapping.Unlock()
+	for i := range l.copies {
+		l.node.Drop(l.partition(i))
+	}
+	l.copies, l.leading = nil, false
+	l.incarnation++
+}
+
+// Apply returns the version of a publish or an open.
+func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
+	switch kind, body := entry[0], entry[1:]; kind {
+	case kindPublish, kindOpen:
+		p, err := parsePublish(body)
+		if err != nil {
+			return 0, err
+		}
+		version, err := l.publish(now, kind, p)
+		return uint64(version), err
+	case kindNotes:
+		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
+			if i, ok := l.copyOf(p); ok {
+				l.copies[i].ApplyNote(now, note)
+			}
+		}
+		return 0, nil
+	}
+	return 0, errMalformed
+}
+
+func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.Version, err error) {
+	defer l.clearWrites()
+	if err := l.sortWrites(p); err != nil {
+		return 0, err
+	}
+	next := l.version.Next(time.Unix(p.Second, 0))
+	switch version = next; {
+	case len(p.writer) == 0:
+	case kind == kindOpen:
+		err = l.writers.open(p, next)
+	default:
+		version, err = l.writers.admit(p, next)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if version == next {
+		l.version = next
+		for i, held := range l.copies {
+			held.Commit(now, next, l.writes[i])
+		}
+	}
+	return version, nil
+}
+
+// sortWrites fills writes with the rows of p.
+func (l *Ledger) sortWrites(p publish) error {
+	width := len(p.values) / max(int(p.Writes), 1)
+	for n := range len(p.keys) / 8 {
+		write := replica.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:]))}
+		if n < int(p.Writes) {
+			write.Value = p.values[n*width : (n+1)*width]
+		}
+		if n < int(p.Importances) {
+			write.Importance = math.Float32frombits(binary.LittleEndian.Uint32(p.importance[4*n:]))
+		}
+		i, ok := l.copyOf(partition.Of(write.Key, l.shape.Partitions))
+		if !ok {
+			return errMalformed
+		}
+		l.writes[i] = append(l.writes[i], write)
+	}
+	return nil
+}
+
+// clearWrites lets go of the entry, which may be a dense layer.
+func (l *Ledger) clearWrites() {
+	for i := range l.writes {
+		clear(l.writes[i])
+		l.writes[i] = l.writes[i][:0]
+	}
+}
+
+// Confirm is part of group.Machine.
+func (l *Ledger) Confirm(asOf time.Duration) {
+	for _, held := range l.copies {
+		held.Confirm(l.version, asOf)
+	}
+}
+
+// SetLeading is part of group.Machine.
+func (l *Ledger) SetLeading(leading bool) {
+	l.leading = leading
+	for _, held := range l.copies {
+		held.SetLeading(leading)
+	}
+}
+
+// Poll is part of group.Machine.
+func (l *Ledger) Poll(now time.Duration) group.Condition {
+	condition := group.Condition{Warm: true}
+	for _, held := range l.copies {
+		unsaved, bytes := held.Unsaved()
+		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
+		condition.Warm = condition.Warm && held.Warm(now)
+	}
+	for turn := 0; l.leading && turn < len(l.copies) && len(condition.Note) < maxNoteBytes; turn++ {
+		l.nextNote = (l.nextNote + 1) % len(l.copies)
+		if note := l.copies[l.nextNote].TakeNote(); note != nil {
+			condition.Note = appendNote(condition.Note, l.partition(l.nextNote), note)
+		}
+	}
+	return condition
+}
+
+// View reads a ledger from any goroutine, until the ledger is next reset, loaded or dropped.
+type View struct {
+	ledger      *Ledger
+	incarnation int
+}
+
+// View may be called at any time.
+func (l *Ledger) View() View {
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	return View{l, l.incarnation}
+}
+
+// Read calls found with the applied state of each key, whose value is good only
+// during that call. It reports false if the view has ended, or a key is another group's.
+func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	for n, key := range keys {
+		i, ok := l.copyOf(partition.Of(key, l.shape.Partitions))
+		if !ok || v.incarnation != l.incarnation {
+			return false
+		}
+		l.copies[i].Read(table, keys[n:n+1], func(_ int, r row.Row) { found(n, r) })
+	}
+	return true
+}
