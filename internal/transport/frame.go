@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	headerBytes = 12
+	// maxFrameBytes leaves room for a dense layer.
+	maxFrameBytes = 96 << 20
+
+	// Each end of a connection writes at least every pulseEvery, and hangs up after
+	// silence. After a cut, a new connection is far quicker than TCP's own retries.
+	pulseEvery = 500 * time.Millisecond
+	silence    = 2 * time.Second
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum = errors.New("a frame fails its checksum")
+)
+
+// writeFrame writes | length | CRC of the payload | CRC of those two | payload |.
+// An empty frame is a pulse.
+func writeFrame(w io.Writer, pieces [][]byte) error {
+	var length, checksum uint32
+	for _, piece := range pieces {
+		length, checksum = length+uint32(len(piece)), crc32.Update(checksum, castagnoli, piece)
+	}
+	header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes), length)
+	header = binary.LittleEndian.AppendUint32(header, checksum)
+	_, err := w.Write(binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli)))
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = w.Write(pieces[i])
+	}
+	return err
+}
+
+// readFrame returns a payload in memory of its own, since entries keep it.
+func readFrame(r io.Reader) ([]byte, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(header[:])
+	if crc32.Checksum(header[:8], castagnoli) != binary.LittleEndian.Uint32(header[8:]) || length > maxFrameBytes {
+		return nil, errChecksum
+	}
+	payload := make([]byte, length)
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(payload, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, errChecksum
+	}
+	return payload, nil
+}
+
+// impatient is a connection that fails when the other end stops moving bytes.
+type impatient struct {
+	net.Conn
+	patience time.Duration
+	// release stops the connection from being closed with the transport.
+	release func() bool
+}
+
+func (c impatient) Read(into []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(into)
+}
+
+func (c impatient) Write(data []byte) (written int, err error) {
+	const step = 1 << 20 // so that the deadline measures progress, not size
+	for written < len(data) && err == nil {
+		if err = c.SetWriteDeadline(time.Now().Add(c.patience)); err == nil {
+			var n int
+			n, err = c.Conn.Write(data[written:min(written+step, len(data))])
+			written += n
+		}
+	}
+	return written, err
+}
+
+func (c impatient) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
