@@ -16,8 +16,9 @@ import (
 type commandLine struct {
 	Demo demoCommand `cmd:"" help:"Run a whole cluster on this machine, and watch it."`
 
-	Relay relayCommand `cmd:"" group:"Nodes:" help:"Run a relay, which brings rows into a region."`
-	Host  hostCommand  `cmd:"" group:"Nodes:" help:"Run a host, which holds a shard and answers lookups."`
+	Origin originCommand `cmd:"" group:"Nodes:" help:"Run an origin node, which takes rows from trainers."`
+	Relay  relayCommand  `cmd:"" group:"Nodes:" help:"Run a relay, which brings rows into a region."`
+	Host   hostCommand   `cmd:"" group:"Nodes:" help:"Run a host, which holds a shard and answers lookups."`
 
 	Get    getCommand    `cmd:"" group:"Tools:" help:"Look up rows."`
 	Status statusCommand `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`

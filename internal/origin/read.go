@@ -1,0 +1,64 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/row"
+)
+
+// Read is part of the PublishService.
+func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*freshetv1.ReadResponse, error) {
+	table, err := o.watcher.Current().Table(request.Table)
+	if err != nil {
+		return nil, invalid(fmt.Errorf("table: %w", err))
+	}
+	id := table.ID()
+	most := 1
+	if !id.Dense() {
+		most = min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/id.Width())
+	}
+	if len(request.Ids) > most {
+		return nil, invalid(fmt.Errorf("ids: got %d: read at most %d of this table at a time", len(request.Ids), most))
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	var response *freshetv1.ReadResponse
+	if request.LocalOnly {
+		response, err = o.readLocally(ctx, id, request.Ids)
+	} else {
+		response, err = o.leaders.Read(ctx, o.shape, request.Table, id, request.Ids)
+	}
+	return response, asStatus(err)
+}
+
+func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
+	keys, places := make([][]row.Key, o.shape.Groups), make([][]int, o.shape.Groups)
+	for i, id := range ids {
+		key := table.Key(id)
+		number := partition.Of(key, o.shape.Partitions).Group(o.shape.Groups)
+		keys[number], places[number] = append(keys[number], key), append(places[number], i)
+	}
+	response := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
+	for number, ledger := range o.ledgers {
+		if len(keys[number]) == 0 {
+			continue
+		}
+		// The view is taken first, so that rows loaded or dropped after the barrier cannot pass for confirmed.
+		view := ledger.View()
+		if err := o.groups.barrier(ctx, number); err != nil {
+			return nil, err
+		}
+		if !view.Read(table, keys[number], func(i int, r row.Row) {
+			at := places[number][i]
+			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
+		}) {
+			return nil, group.ErrNotLeader
+		}
+	}
+	return response, nil
+}
