@@ -10,10 +10,10 @@ import (
 const (
 	// splitAt is how many keys a segment holds before it splits. It bounds
 	// the longest pause of an insert, whatever the size of the table.
-	splitAt = 4096
+	splitAt = 2048
 	// maxDepth bounds the directory, which a cluster of chosen keys would
 	// otherwise double without end. At this depth segments just grow.
-	maxDepth = 18
+	maxDepth = 19
 )
 
 // index maps keys to slots, in key order. It is extendible hashing with the

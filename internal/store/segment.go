@@ -22,9 +22,12 @@ func (e entry) slot() Slot                  { return Slot(e) }
 // A segment is kept between these shares of its homes, in percent. Growing in
 // small steps keeps the index near ten bytes a row at every size.
 const (
-	rebuiltLoad = 70
-	fullLoad    = 85
+	rebuiltLoad = 78
+	fullLoad    = 88
 )
+
+// tail is the room after the last home for the entries that are pushed past it.
+const tail = 32
 
 // segment is an open-addressed table, with linear probing, of the keys that
 // share their first depth bits. A key's home rises with the key, and:
@@ -48,8 +51,9 @@ func newSegment(depth uint8, from []entry) *segment {
 			s.count++
 		}
 	}
-	s.homes = uint32(int(s.count)*100/rebuiltLoad + 4)
-	s.entries = slices.Grow(s.entries, int(s.homes+s.homes/64))
+	// The allocator rounds the size up. All of that but a short tail becomes homes.
+	s.entries = slices.Grow(s.entries, int(s.count)*100/rebuiltLoad+4)
+	s.homes = uint32(cap(s.entries) - min(cap(s.entries)/16, tail))
 	for _, e := range from {
 		if e != vacant {
 			s.pad(s.home(e.prefix()))
