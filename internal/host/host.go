@@ -124,6 +124,7 @@ func (h *host) serve(stop context.Context) error {
 	tasks, running := errgroup.WithContext(running)
 	tasks.Go(func() error { return h.port.Serve(running) })
 	tasks.Go(func() error { return h.hold(running) })
+	tasks.Go(func() error { limitHeadroom(running); return nil })
 	select {
 	case <-stop.Done():
 		h.drain()
