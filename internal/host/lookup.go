@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -18,10 +17,6 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/row"
 )
-
-func serverOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.WaitForHandlers(true)}
-}
 
 // Lookup answers a batch, whole or not at all.
 func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
@@ -149,8 +144,11 @@ func (b *batch) read(held *shard, table row.Table, response *freshetv1.LookupRes
 
 func (b *batch) readRows(held *shard, table row.Table, response *freshetv1.LookupResponse) error {
 	width := table.Width()
-	response.Values = make([]byte, width*len(response.Versions))
-	return b.read(held, table, response, func(place int, value []byte) { copy(response.Values[place*width:], value) })
+	response.Values = *valueBuffers.Get(width * len(response.Versions))
+	return b.read(held, table, response, func(place int, value []byte) {
+		into := response.Values[place*width:][:width]
+		clear(into[copy(into, value):])
+	})
 }
 
 // readLayers copies after the locks are gone, since a layer is replaced and never written to.
@@ -167,6 +165,9 @@ func (b *batch) readLayers(held *shard, table row.Table, response *freshetv1.Loo
 		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
 			size, freshetv1.MaxLookupBytes)
 	}
-	response.Values = slices.Concat(layers...)
+	response.Values = (*valueBuffers.Get(size))[:0]
+	for _, layer := range layers {
+		response.Values = append(response.Values, layer...)
+	}
 	return nil
 }

@@ -1,0 +1,60 @@
+package host
+
+import (
+	"runtime"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+const (
+	// workersPerCore goroutines take calls in turn, so that a call finds a stack that has already grown.
+	workersPerCore = 4
+	// writeBuffer lets several answers leave in one system call.
+	writeBuffer = 256 << 10
+	// requestWindow holds the largest request. Fixing it ends gRPC's probing with pings.
+	requestWindow = 1 << 20
+)
+
+func serverOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
+		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),
+		grpc.WriteBufferSize(writeBuffer),
+		grpc.StaticStreamWindowSize(requestWindow),
+		grpc.StaticConnWindowSize(requestWindow),
+		grpc.WaitForHandlers(true),
+	}
+}
+
+// valueBuffers recycles the values of answers. Allocating them would have the
+// collector run all the time, given how little headroom a host has.
+var valueBuffers = mem.NewTieredBufferPool(4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
+
+var valuesField = new(freshetv1.LookupResponse).ProtoReflect().Descriptor().Fields().ByName("values").Number()
+
+// codec is Protocol Buffers, except that it sends a lookup's values from where
+// they lie, as the last field, and then gives them to valueBuffers.
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(message any) (mem.BufferSlice, error) {
+	response, ok := message.(*freshetv1.LookupResponse)
+	if !ok {
+		return c.CodecV2.Marshal(message)
+	}
+	values := response.Values
+	response.Values = nil
+	size := proto.Size(response) + protowire.SizeTag(valuesField) + protowire.SizeVarint(uint64(len(values)))
+	head, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, size), response)
+	if err != nil {
+		return nil, err
+	}
+	head = protowire.AppendVarint(protowire.AppendTag(head, valuesField, protowire.BytesType), uint64(len(values)))
+	return mem.BufferSlice{mem.SliceBuffer(head), mem.NewBuffer(&values, valueBuffers)}, nil
+}
