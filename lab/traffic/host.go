@@ -39,43 +39,34 @@ type host struct {
 
 // AddHost has a host probed and scanned, and expects it to converge.
 func (t *Traffic) AddHost(region, name string, client Host) {
+	h := t.host(region, name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.hostLocked(region, name).client = client
+	h.client = client
 }
 
 // RemoveHost notes that a host has left for good. One that is only down stays.
 func (t *Traffic) RemoveHost(name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if number, ok := t.numbers[name]; ok {
-		t.hosts[number].client = nil
+	if h, ok := t.named.Load(name); ok {
+		h.(*host).client = nil
 		t.result.Retire(name, t.now())
 	}
 }
 
-func (t *Traffic) hostLocked(region, name string) *host {
-	number, ok := t.numbers[name]
-	if !ok {
-		number = uint32(len(t.hosts))
-		t.numbers[name] = number
-		t.hosts = append(t.hosts, &host{name: name, region: region, number: number})
-	}
-	return t.hosts[number]
-}
-
-// hostAmong finds a host by name, and takes the lock only for one not yet seen.
-func (t *Traffic) hostAmong(seen *[]*host, region, name string) *host {
-	for _, h := range *seen {
-		if h.name == name {
-			return h
-		}
+// host finds a host by name. A reader may meet one before it is added.
+func (t *Traffic) host(region, name string) *host {
+	if h, ok := t.named.Load(name); ok {
+		return h.(*host)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h := t.hostLocked(region, name)
-	*seen = append(*seen, h)
-	return h
+	h, known := t.named.LoadOrStore(name, &host{name: name, region: region, number: uint32(len(t.hosts))})
+	if !known {
+		t.hosts = append(t.hosts, h.(*host))
+	}
+	return h.(*host)
 }
 
 // member is a host that has been added and not removed.

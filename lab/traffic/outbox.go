@@ -27,6 +27,7 @@ const (
 type outbox struct {
 	traffic   *Traffic
 	publisher Publisher
+	publishes sync.WaitGroup
 
 	mu      sync.Mutex
 	waiting map[int][]byte
@@ -76,12 +77,12 @@ func (o *outbox) dispatch(ctx context.Context) {
 		}
 		b.rows, b.writes = append(b.rows, row), append(b.writes, Write{ID: id, Value: value})
 		if b.bytes += 8 + len(value); b.bytes >= batchBytes {
-			go o.publish(ctx, b)
+			o.publishes.Go(func() { o.publish(ctx, b) })
 			delete(open, table)
 		}
 	}
 	for _, b := range open {
-		go o.publish(ctx, b)
+		o.publishes.Go(func() { o.publish(ctx, b) })
 	}
 }
 
@@ -92,7 +93,8 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if len(versions) != len(b.rows) {
 		versions = make([]uint64, len(b.rows))
 	}
-	if !o.settle(b, versions, err) {
+	verdicts, acknowledged := o.settle(b, versions, err)
+	if acknowledged < int64(len(b.rows)) {
 		sleep(ctx, retryPause)
 	}
 	o.mu.Lock()
@@ -101,14 +103,15 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if ctx.Err() == nil {
 		o.dispatch(ctx)
 	}
+	o.traffic.count(verdicts)
+	o.traffic.update(func(r *tally.Result) { r.RowsPublished += acknowledged })
 }
 
-// settle records the outcome of a publish, and reports whether all was acknowledged.
-func (o *outbox) settle(b *batch, versions []uint64, failure error) bool {
+// settle records the outcome of a publish, and returns the verdicts that waited for it.
+func (o *outbox) settle(b *batch, versions []uint64, failure error) (verdicts []record.Verdict, acknowledged int64) {
 	t, now := o.traffic, o.traffic.now()
-	var acknowledged int64
-	var verdicts []record.Verdict
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	for i, row := range b.rows {
 		waited, err := t.record.Settle(row, versions[i], now)
 		if err != nil {
@@ -125,10 +128,7 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) bool {
 	if failure != nil {
 		o.failure = failure
 	}
-	o.mu.Unlock()
-	t.count(verdicts)
-	t.update(func(r *tally.Result) { r.RowsPublished += acknowledged })
-	return acknowledged == int64(len(b.rows))
+	return verdicts, acknowledged
 }
 
 // drain waits until every row handed over has been acknowledged.
@@ -141,6 +141,7 @@ func (o *outbox) drain(ctx context.Context) error {
 		o.mu.Unlock()
 		switch {
 		case done:
+			o.publishes.Wait() // They may still be counting.
 			return nil
 		case acknowledged > seen:
 			seen, progress = acknowledged, time.Now()

@@ -39,15 +39,13 @@ func (t *Traffic) read(ctx context.Context, r *region, length time.Duration) {
 	var lookups sync.WaitGroup
 	defer lookups.Wait()
 	var worstLag time.Duration
+	defer t.update(func(r *tally.Result) { r.ReaderLag = max(r.ReaderLag, worstLag) })
 	for due := r.audience.Gap(rate); due < length; due += r.audience.Gap(rate) {
 		lag, ok := t.sleepUntil(ctx, due)
 		if !ok {
 			return
 		}
-		if lag > worstLag {
-			worstLag = lag
-			t.update(func(r *tally.Result) { r.ReaderLag = max(r.ReaderLag, lag) })
-		}
+		worstLag = max(worstLag, lag)
 		rows := r.audience.Lookup(due)
 		lookups.Go(func() { t.lookUp(ctx, asker{source: tally.Reader, region: r.name, reader: r.reader}, rows) })
 	}
@@ -97,7 +95,6 @@ func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Durat
 	received := t.now()
 	verdicts := make([]record.Verdict, 0, len(rows))
 	var failed []int
-	var seen []*host
 	for i, answer := range answers {
 		if answer.Failed {
 			failed = append(failed, rows[i])
@@ -105,7 +102,7 @@ func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Durat
 		}
 		from := who.host
 		if from == nil {
-			from = t.hostAmong(&seen, who.region, answer.Host)
+			from = t.host(who.region, answer.Host)
 		}
 		verdict, judged := t.record.Check(record.Answer{
 			Row: rows[i], Host: from.number, Source: who.source,

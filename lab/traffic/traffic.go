@@ -49,12 +49,15 @@ type Traffic struct {
 	// start is model time zero. Before it, model time stands still.
 	start atomic.Pointer[time.Time]
 
+	// named finds a *host by its name.
+	named sync.Map
+
+	// Every answer queues for mu, so what keeps a schedule must not take it.
 	mu      sync.Mutex
 	result  *tally.Result
 	regions []*region
-	// hosts has every host ever seen, by number, and numbers finds it by name.
-	hosts   []*host
-	numbers map[string]uint32
+	// hosts has every host ever seen, by number.
+	hosts []*host
 }
 
 // New draws the model.
@@ -72,7 +75,7 @@ func New(options Options) (*Traffic, error) {
 	if options.ReadRate == 0 {
 		options.ReadRate = max(float64(model.WholeRows())/200, 500)
 	}
-	t := &Traffic{options: options, model: model, result: tally.NewResult(), numbers: map[string]uint32{}}
+	t := &Traffic{options: options, model: model, result: tally.NewResult()}
 	t.record = record.New(model.Rows(), record.Options{Bound: options.Bound, Unversioned: options.Unversioned, Error: model.Error})
 	return t, nil
 }

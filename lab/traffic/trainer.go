@@ -39,19 +39,18 @@ func (t *Traffic) Load(ctx context.Context) error {
 // train hands over each second's rows at the end of that second. They are dated
 // by the schedule, so a slow trainer makes the figures worse and never better.
 func (t *Traffic) train(ctx context.Context, length time.Duration) {
+	var rows int64
+	var lag time.Duration
+	defer t.update(func(r *tally.Result) { r.RowsHandedOver, r.TrainerLag = rows, lag })
 	for due := time.Second; due <= length; due += time.Second {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		var rows int64
 		t.model.Train(func(row int) {
 			t.outbox.handOver(row, t.model.Value(row), due)
 			rows++
 		})
 		t.outbox.dispatch(ctx)
-		t.update(func(r *tally.Result) {
-			r.RowsHandedOver += rows
-			r.TrainerLag = max(r.TrainerLag, t.real(t.now()-due))
-		})
+		lag = max(lag, t.real(t.now()-due))
 	}
 }
