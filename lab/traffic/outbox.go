@@ -48,11 +48,14 @@ func newOutbox(t *Traffic, publisher Publisher) *outbox {
 	return &outbox{traffic: t, publisher: publisher, waiting: map[int][]byte{}}
 }
 
-func (o *outbox) handOver(row int, value []byte, at time.Duration) {
+// handOver takes rows and their new values.
+func (o *outbox) handOver(values map[int][]byte, at time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.traffic.record.HandOver(row, at)
-	o.waiting[row] = value
+	for row, value := range values {
+		o.traffic.record.HandOver(row, at)
+		o.waiting[row] = value
+	}
 }
 
 // dispatch starts to publish the waiting rows that are not in flight.

@@ -22,14 +22,17 @@ func (t *Traffic) Load(ctx context.Context) error {
 		return fmt.Errorf("connect the trainer: %w", err)
 	}
 	t.outbox = newOutbox(t, publisher)
-	for row := range t.model.Rows() {
-		if value := t.model.Value(row); value != nil {
-			t.outbox.handOver(row, value, 0)
-		}
-		if row%loadRows == loadRows-1 || row == t.model.Rows()-1 {
-			if err := t.outbox.drain(ctx); err != nil {
-				return fmt.Errorf("load the model: %w", err)
+	values := map[int][]byte{}
+	for first := 0; first < t.model.Rows(); first += loadRows {
+		clear(values)
+		for row := first; row < min(first+loadRows, t.model.Rows()); row++ {
+			if value := t.model.Value(row); value != nil {
+				values[row] = value
 			}
+		}
+		t.outbox.handOver(values, 0)
+		if err := t.outbox.drain(ctx); err != nil {
+			return fmt.Errorf("load the model: %w", err)
 		}
 	}
 	t.update(func(r *tally.Result) { r.RowsPublished = 0 })
@@ -39,6 +42,7 @@ func (t *Traffic) Load(ctx context.Context) error {
 // train hands over each second's rows at the end of that second. They are dated
 // by the schedule, so a slow trainer makes the figures worse and never better.
 func (t *Traffic) train(ctx context.Context, length time.Duration) {
+	values := map[int][]byte{}
 	var rows int64
 	var lag time.Duration
 	defer t.update(func(r *tally.Result) { r.RowsHandedOver, r.TrainerLag = rows, lag })
@@ -46,10 +50,10 @@ func (t *Traffic) train(ctx context.Context, length time.Duration) {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		t.model.Train(func(row int) {
-			t.outbox.handOver(row, t.model.Value(row), due)
-			rows++
-		})
+		clear(values)
+		t.model.Train(func(row int) { values[row] = t.model.Value(row) })
+		t.outbox.handOver(values, due)
+		rows += int64(len(values))
 		t.outbox.dispatch(ctx)
 		lag = max(lag, t.real(t.now()-due))
 	}
