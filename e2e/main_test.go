@@ -1,0 +1,137 @@
+// Package e2e tests the freshet command from outside, as real processes with
+// real sockets and disks.
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/local"
+
+	// The command is built apart from the test. These imports tell the test cache what it is made of.
+	_ "github.com/larkfeed/freshet/internal/demo"
+	_ "github.com/larkfeed/freshet/internal/host"
+	_ "github.com/larkfeed/freshet/internal/origin"
+	_ "github.com/larkfeed/freshet/internal/relay"
+)
+
+// patience only ends a test that would otherwise hang. No test asserts speed.
+const patience = 4 * time.Minute
+
+// binary is the freshet command, with the race detector if the tests have it.
+var binary string
+
+func TestMain(m *testing.M) {
+	folder, err := os.MkdirTemp("", "freshet-e2e-")
+	if err == nil {
+		defer os.RemoveAll(folder)
+		err = build(folder)
+	}
+	if err != nil {
+		panic(err)
+	}
+	// A node that meets a race exits, and so fails its test.
+	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+	m.Run()
+}
+
+func build(folder string) error {
+	binary = filepath.Join(folder, "freshet")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	output, err := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", binary, "../cmd/freshet").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("build freshet: %w\n%s", err, output)
+	}
+	return nil
+}
+
+const settings = `cluster: e2e
+partitions: 6
+groups: 3
+tables:
+  - {name: users, format: fp32, dimension: 4}
+  - {name: items, format: fp16, dimension: 128}
+  - {name: words, format: bf16, dimension: 33}
+  - {name: ads, format: int8, dimension: 24, weight: 2}
+  - {name: tower, format: fp32, dense: true}`
+
+// smallest is the least that is still a cluster.
+func smallest() local.Plan {
+	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Budget: 1e9, Settings: settings}
+}
+
+// cluster is a running cluster whose failures fail a test.
+type cluster struct {
+	*local.Cluster
+	t   *testing.T
+	ctx context.Context
+}
+
+// start runs a cluster, beside those of other tests, and waits until it is ready.
+func start(t *testing.T, plan local.Plan) cluster {
+	t.Helper()
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	plan.Binary, plan.Folder = binary, t.TempDir()
+	running, err := local.Start(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := cluster{running, t, ctx}
+	t.Cleanup(c.stop)
+	c.must(c.AwaitReady(ctx))
+	return c
+}
+
+func (c cluster) stop() {
+	if err := c.Err(); err != nil {
+		c.t.Error(err)
+	}
+	if c.t.Failed() {
+		status, _ := exec.Command(binary, "status", "--config", c.ConfigPath).CombinedOutput()
+		c.t.Logf("status:\n%s", status)
+		for _, process := range c.Processes() {
+			c.t.Logf("the log of %s ends:\n%s", process.Name, strings.TrimSpace(process.Log(15)))
+		}
+	}
+	c.Stop()
+}
+
+func (c cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c cluster) await(check func() error) {
+	c.t.Helper()
+	c.must(c.Await(c.ctx, check))
+}
+
+func (c cluster) publisher(writer string) *client.Publisher {
+	c.t.Helper()
+	publisher, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), writer)
+	c.must(err)
+	c.t.Cleanup(func() { publisher.Close() })
+	return publisher
+}
+
+func (c cluster) reader(region string) *client.Reader {
+	c.t.Helper()
+	reader, err := client.NewReader(c.ctx, local.Addresses(c.Relays[region][:1]))
+	c.must(err)
+	c.t.Cleanup(func() { reader.Close() })
+	return reader
+}
