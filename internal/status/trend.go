@@ -2,8 +2,9 @@ package status
 
 import "time"
 
-// trendSpan is how far back a trend looks.
-const trendSpan = 5 * time.Second
+// trendSpan is how far back a trend looks. It is a budget's window: over a
+// shorter span a link may be over its budget and still keep the promise.
+const trendSpan = 10 * time.Second
 
 // trend measures how fast a quantity changes, from readings taken at a steady pace.
 type trend struct{ readings []reading }

@@ -520,7 +520,7 @@ type LinkStatus struct {
 	// The budget in force: the highest that any of the link's senders obeys.
 	// Windows that start after a lower budget shows here are bound by it.
 	BudgetBitsPerSecond float64 `protobuf:"fixed64,3,opt,name=budget_bits_per_second,json=budgetBitsPerSecond,proto3" json:"budget_bits_per_second,omitempty"`
-	// Wire bits over the last few seconds, as the senders count them.
+	// Wire bits over the last 10 seconds, as the senders count them.
 	UsedBitsPerSecond float64 `protobuf:"fixed64,4,opt,name=used_bits_per_second,json=usedBitsPerSecond,proto3" json:"used_bits_per_second,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
