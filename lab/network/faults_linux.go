@@ -23,7 +23,7 @@ type entrance struct {
 }
 
 func (s *sites) farEnd(link Link) (entrance, error) {
-	if s.devices[link] == nil {
+	if s.devices[link] == 0 {
 		return entrance{}, fmt.Errorf("there is no link %s", link)
 	}
 	return entrance{s.byName[link.To], s.byName[link.From].device()}, nil

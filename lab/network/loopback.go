@@ -1,9 +1,11 @@
 package network
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 )
 
 // Loopback returns what is left of a network where namespaces are not
@@ -40,3 +42,7 @@ func (*loopback) Impair(Link, Impairment) (Undo, error)          { return nil, E
 func (*loopback) Isolate(*Machine, []*Machine) (Undo, error)     { return nil, ErrNotPermitted }
 func (*loopback) ImpairLocal(*Machine, Impairment) (Undo, error) { return nil, ErrNotPermitted }
 func (*loopback) Close() error                                   { return nil }
+
+func (*loopback) Watch(context.Context, time.Time, time.Duration, func(Reading)) error {
+	return ErrNotPermitted
+}

@@ -55,6 +55,12 @@ type Counter struct {
 // what the shaper held back. A dropped packet counts as a full one.
 func (c Counter) Offered() uint64 { return c.Sent + c.Queued + c.Dropped*frameBytes }
 
+// Reading holds the counters as they were at some moments from Before to After.
+type Reading struct {
+	Before, After time.Duration
+	Counters      map[Link]Counter
+}
+
 // Undo ends a fault.
 type Undo func() error
 
@@ -68,6 +74,8 @@ type Network interface {
 	Shape(link Link, bitsPerSecond float64) error
 	// Counters reads every link's shaper.
 	Counters() (map[Link]Counter, error)
+	// Watch reads them at an interval until the context ends. Times count from the epoch.
+	Watch(ctx context.Context, epoch time.Time, every time.Duration, record func(Reading)) error
 	// Cut silently drops all that is sent on a link.
 	Cut(link Link) (Undo, error)
 	// Impair delays, drops or duplicates what is sent on a link.

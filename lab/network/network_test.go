@@ -137,6 +137,27 @@ func TestClientsCannotUseLinks(t *testing.T) {
 	}
 }
 
+func TestWatchSeesTheCountersInOrder(t *testing.T) {
+	network, west, east := twoSites(t)
+	if err := echo(west, east, 1000, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	epoch, count := time.Now(), 0
+	var last Reading
+	err := network.Watch(ctx, epoch, time.Millisecond, func(reading Reading) {
+		if reading.Before < last.After || reading.After < reading.Before || reading.Counters[eastward].Sent < 1000 {
+			t.Errorf("%+v follows %+v", reading, last)
+		}
+		if last, count = reading, count+1; count == 10 {
+			stop()
+		}
+	})
+	if stop(); err != nil || count < 10 {
+		t.Errorf("got %d readings and then %v", count, err)
+	}
+}
+
 // BenchmarkLink echoes bytes over a link: as it starts, shaped, and through a delay line.
 func BenchmarkLink(b *testing.B) {
 	const size = 64 << 20

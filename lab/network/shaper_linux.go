@@ -14,8 +14,8 @@ const (
 )
 
 func (s *sites) Shape(link Link, bitsPerSecond float64) error {
-	device := s.devices[link]
-	if device == nil {
+	device, exists := s.devices[link]
+	if !exists {
 		return fmt.Errorf("there is no link %s", link)
 	}
 	rate := bitsPerSecond / 8
@@ -23,7 +23,7 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 		rate = unlimited
 	}
 	shaper := &netlink.Tbf{
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: device, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
 		Rate:       uint64(rate),
 		Buffer:     netlink.Xmittime(uint64(rate), uint32(max(rate*burstSeconds, 4*frameBytes))),
 		Limit:      uint32(max(rate*queueSeconds, 64*frameBytes)),
@@ -40,16 +40,24 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 }
 
 func (s *sites) Counters() (map[Link]Counter, error) {
-	shapers := make(map[string][]netlink.Qdisc, len(s.byName))
+	routers := map[string]*netlink.Handle{}
 	for name, site := range s.byName {
-		list, err := site.QdiscList(nil)
+		routers[name] = site.Handle
+	}
+	return readCounters(routers, s.devices)
+}
+
+func readCounters(routers map[string]*netlink.Handle, devices map[Link]int) (map[Link]Counter, error) {
+	shapers := make(map[string][]netlink.Qdisc, len(routers))
+	for name, router := range routers {
+		list, err := router.QdiscList(nil)
 		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 			return nil, fmt.Errorf("read the shapers of %s: %w", name, err)
 		}
 		shapers[name] = list
 	}
-	counters := make(map[Link]Counter, len(s.devices))
-	for link, device := range s.devices {
+	counters := make(map[Link]Counter, len(devices))
+	for link, device := range devices {
 		counter, found := counterOf(shapers[link.From], device)
 		if !found {
 			return nil, fmt.Errorf("the kernel gave no counters for link %s", link)
@@ -59,10 +67,10 @@ func (s *sites) Counters() (map[Link]Counter, error) {
 	return counters, nil
 }
 
-func counterOf(shapers []netlink.Qdisc, device netlink.Link) (Counter, bool) {
+func counterOf(shapers []netlink.Qdisc, device int) (Counter, bool) {
 	for _, shaper := range shapers {
 		attributes := shaper.Attrs()
-		if attributes.LinkIndex != device.Attrs().Index || attributes.Parent != netlink.HANDLE_ROOT {
+		if attributes.LinkIndex != device || attributes.Parent != netlink.HANDLE_ROOT {
 			continue
 		}
 		if counts := attributes.Statistics; counts != nil && counts.Basic != nil && counts.Queue != nil {

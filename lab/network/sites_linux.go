@@ -35,7 +35,7 @@ type sites struct {
 	seed uint64
 	// These two do not change after New.
 	byName  map[string]*site
-	devices map[Link]netlink.Link // the sending end of each link
+	devices map[Link]int // the index of the sending end of each link
 
 	mutex      sync.Mutex
 	namespaces []*namespace
@@ -46,7 +46,7 @@ type sites struct {
 // New builds the sites that the links name, and joins them. Each link brings its
 // reverse with it. Links start unthrottled. The seed decides which packets are lost.
 func New(links []Link, seed uint64) (Network, error) {
-	s := &sites{seed: seed, byName: map[string]*site{}, devices: map[Link]netlink.Link{}, lines: map[entrance]*line{}}
+	s := &sites{seed: seed, byName: map[string]*site{}, devices: map[Link]int{}, lines: map[entrance]*line{}}
 	for _, link := range links {
 		if err := s.addLink(link); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -56,7 +56,7 @@ func New(links []Link, seed uint64) (Network, error) {
 }
 
 func (s *sites) addLink(link Link) error {
-	if s.devices[link] != nil {
+	if s.devices[link] != 0 {
 		return nil
 	}
 	from, err := s.addSite(link.From)
@@ -71,7 +71,7 @@ func (s *sites) addLink(link Link) error {
 	if err != nil {
 		return err
 	}
-	s.devices[link], s.devices[link.Reverse()] = near, far
+	s.devices[link], s.devices[link.Reverse()] = near.Attrs().Index, far.Attrs().Index
 	return errors.Join(
 		from.route(unix.RT_TABLE_MAIN, to.subnet(), near), s.Shape(link, 0),
 		to.route(unix.RT_TABLE_MAIN, from.subnet(), far), s.Shape(link.Reverse(), 0))

@@ -1,7 +1,6 @@
 package stage
 
 import (
-	"context"
 	"slices"
 	"sort"
 	"sync"
@@ -22,7 +21,7 @@ var egress = network.Link{From: scenario.TrainingSite, To: "*"}
 type meter struct {
 	setting scenario.Setting
 	start   time.Time
-	// These are written only by watch, and read after it has returned.
+	// These are written only by record, and read once the run is over.
 	samples map[network.Link][]window.Sample
 	dropped uint64
 
@@ -52,32 +51,18 @@ func (m *meter) setBudget(links []network.Link, bitsPerSecond float64) {
 	}
 }
 
-func (m *meter) watch(ctx context.Context, links network.Network) error {
-	ticker := time.NewTicker(sampleEvery)
-	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
-		before := time.Since(m.start)
-		counters, err := links.Counters()
-		if err != nil {
-			return err
-		}
-		m.record(counters, before, time.Since(m.start))
-	}
-	return nil
-}
-
 // record charges Freshet for all that it offered, whatever the shaper made of it.
 // A peer has no budget of its own, so for it the shaper's output counts.
-func (m *meter) record(counters map[network.Link]network.Counter, before, after time.Duration) {
+func (m *meter) record(reading network.Reading) {
 	add := func(link network.Link, bytes uint64) {
 		if earlier := m.samples[link]; len(earlier) > 0 {
 			// The kernel reads the parts of a counter one by one, and may miss a packet that moves between them.
 			bytes = max(bytes, earlier[len(earlier)-1].Bytes)
 		}
-		m.samples[link] = append(m.samples[link], window.Sample{Before: before, After: after, Bytes: bytes})
+		m.samples[link] = append(m.samples[link], window.Sample{Before: reading.Before, After: reading.After, Bytes: bytes})
 	}
 	var leaving, dropped uint64
-	for link, counter := range counters {
+	for link, counter := range reading.Counters {
 		bytes := counter.Offered()
 		if m.setting.System != scenario.Freshet {
 			bytes = counter.Sent

@@ -160,7 +160,7 @@ func (s *stage) perform(ctx context.Context) error {
 	watchers.Go(func() { s.monitor(watching) })
 	if s.shaped {
 		watchers.Go(func() {
-			if err := s.meter.watch(watching, s.network); err != nil {
+			if err := s.network.Watch(watching, s.start, sampleEvery, s.meter.record); err != nil {
 				s.abort(err)
 			}
 		})

@@ -95,7 +95,8 @@ func TestMeterCatchesOverspending(t *testing.T) {
 				return network.Counter{Sent: c.Sent * at, Queued: c.Queued * at, Dropped: c.Dropped * at}
 			}
 			moment := time.Duration(at) * time.Millisecond
-			m.record(map[network.Link]network.Counter{europe: after(test.europe), asia: after(test.asia)}, moment, moment)
+			counters := map[network.Link]network.Counter{europe: after(test.europe), asia: after(test.asia)}
+			m.record(network.Reading{Before: moment, After: moment, Counters: counters})
 		}
 		for _, link := range []network.Link{europe, asia, egress} {
 			want := link == test.over || link == egress && test.over != network.Link{}
