@@ -1,0 +1,26 @@
+package group
+
+// These plant bugs, to show that the simulation can fail.
+
+// TrustDisk lets every member count in quorums as soon as it has loaded.
+func (n *Node) TrustDisk() { n.eachMember(func(m *member) { m.admitted = true }) }
+
+// ForgetFloor lets an admitted member vote for any log as good as its own.
+func (n *Node) ForgetFloor() { n.eachMember(func(m *member) { m.floor = position{} }) }
+
+// SkipLeaseWait has a new leader take its lease at once.
+func (n *Node) SkipLeaseWait() {
+	n.eachMember(func(m *member) {
+		if m.reign != nil && !m.reign.leased {
+			m.reign.began -= leaseWait
+		}
+	})
+}
+
+func (n *Node) eachMember(visit func(*member)) {
+	for _, g := range n.groups {
+		if g.member != nil {
+			visit(g.member)
+		}
+	}
+}
