@@ -20,10 +20,12 @@ type commandLine struct {
 	Relay  relayCommand  `cmd:"" group:"Nodes:" help:"Run a relay, which brings rows into a region."`
 	Host   hostCommand   `cmd:"" group:"Nodes:" help:"Run a host, which holds a shard and answers lookups."`
 
-	Get    getCommand    `cmd:"" group:"Tools:" help:"Look up rows."`
-	Status statusCommand `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
-	Verify verifyCommand `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
-	Check  checkCommand  `cmd:"" group:"Tools:" help:"Check a configuration file."`
+	Get      getCommand      `cmd:"" group:"Tools:" help:"Look up rows."`
+	Status   statusCommand   `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
+	Verify   verifyCommand   `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
+	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
+	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
+	Check    checkCommand    `cmd:"" group:"Tools:" help:"Check a configuration file."`
 
 	DemoTrainer demoTrainerCommand `cmd:"" hidden:""`
 	DemoReader  demoReaderCommand  `cmd:"" hidden:""`

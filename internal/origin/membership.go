@@ -16,6 +16,9 @@ import (
 
 // Replace is part of the MembershipService.
 func (o *origin) Replace(_ context.Context, request *freshetv1.ReplaceRequest) (_ *freshetv1.ReplaceResponse, refusal error) {
+	if _, err := o.watcher.Current().OriginNode(request.Dead); err != nil && !o.seats(request.Dead) {
+		return nil, invalid(fmt.Errorf("dead: %w", err))
+	}
 	if request.Successor != "" {
 		if _, err := o.watcher.Current().OriginNode(request.Successor); err != nil {
 			return nil, invalid(fmt.Errorf("successor: %w", err))
@@ -36,6 +39,11 @@ func (o *origin) Replace(_ context.Context, request *freshetv1.ReplaceRequest) (
 		}
 	})
 	return response, refusal
+}
+
+// seats reports whether a node is a member of any group, which it can be after leaving the configuration.
+func (o *origin) seats(node string) bool {
+	return slices.ContainsFunc(o.groups.status(), func(s group.Status) bool { return slices.Contains(s.Members, node) })
 }
 
 // Override is part of the MembershipService.

@@ -67,7 +67,6 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (r *relay) serve(ctx context.Context, listener *port.Port) error {
-	r.node.Exchange.SetPeers(r.peers())
 	senders := len(r.region.Relays)
 	r.node.Exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
 	r.apply(r.watcher.Current())
@@ -85,6 +84,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 
 // apply puts in force the parts of a configuration that may change.
 func (r *relay) apply(cluster *config.Config) {
+	r.node.Exchange.SetPeers(r.peers(cluster))
 	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
 	r.node.Replica.SetWeights(cluster.Weights())
 }
@@ -130,8 +130,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 
 // peers lists whom the relay dials: every origin node, and the relays of its
 // own and linked regions. Of two relays the one with the lower name dials.
-func (r *relay) peers() []link.Remote {
-	cluster := r.watcher.Current()
+func (r *relay) peers(cluster *config.Config) []link.Remote {
 	var peers []link.Remote
 	for _, node := range cluster.Origin.Nodes {
 		peers = append(peers, link.Remote{Name: node.Name, Site: cluster.Origin.Site, Address: node.Address})

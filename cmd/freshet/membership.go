@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+type replaceCommand struct {
+	originFlags
+	Dead    string        `arg:"" help:"The origin node that is gone for good."`
+	With    string        `placeholder:"NAME" help:"The origin node to prefer for its seats. Otherwise each group picks one."`
+	Timeout time.Duration `default:"1h" help:"How long to wait for the groups to be whole. They carry on regardless."`
+}
+
+func (*replaceCommand) Help() string {
+	return "The seats go to nodes in origin.nodes, so with only three, first add a fourth and start it. " +
+		"A machine that takes over the dead node's name needs no command: start it with an empty folder."
+}
+
+func (c *replaceCommand) Run(ctx context.Context) error {
+	origins, err := c.addresses()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	err = client.Replace(ctx, origins, c.Dead, c.With, func(group int, members []string) {
+		fmt.Printf("group %d: %s\n", group, strings.Join(members, ", "))
+	})
+	if err == nil {
+		fmt.Printf("Every group has three voters without %s. Remove it from origin.nodes.\n", c.Dead)
+	}
+	return err
+}
+
+type overrideCommand struct {
+	originFlags
+	AcceptDataLoss bool  `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
+	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader."`
+}
+
+func (*overrideCommand) Help() string {
+	return "This is the last resort: if the absent nodes or their disks can come back, wait for them instead. " +
+		"If rows were lost, regions may hold versions that the origin no longer has, so publish the model again."
+}
+
+func (c *overrideCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return errors.New("an override can lose acknowledged rows: read `freshet override --help`, then add --accept-data-loss")
+	}
+	origins, err := c.addresses()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	outcomes, err := client.Override(ctx, origins, c.Group)
+	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
+		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
+	}
+	if err == nil && len(outcomes) == 0 {
+		return errors.New("nothing was overridden: each group has a leader, can elect one, or has no member left; see `freshet status`")
+	}
+	return err
+}
