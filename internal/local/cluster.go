@@ -101,6 +101,23 @@ func (c *Cluster) add(name string, arguments []string) *Process {
 	return p
 }
 
+// AddOrigin lists one more origin node in the configuration, and starts it.
+func (c *Cluster) AddOrigin() (*Process, error) {
+	address, err := FreeAddress()
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("origin-%d", len(c.Origins)+1)
+	data := filepath.Join(c.plan.Folder, name)
+	p := c.add(name, []string{"origin", "--name", name, "--data", data, "--config", c.ConfigPath})
+	p.Address, p.Data = address, data
+	c.Origins = append(c.Origins, p)
+	if err := c.writeConfig(); err != nil {
+		return nil, err
+	}
+	return p, p.Start()
+}
+
 // Run starts another freshet command as part of the cluster.
 func (c *Cluster) Run(name string, output io.Writer, arguments ...string) (*Process, error) {
 	p := c.add(name, arguments)

@@ -1,0 +1,205 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+// train publishes a few batches to every table.
+func (c cluster) train(t *trainer) {
+	c.t.Helper()
+	for range 3 {
+		c.must(t.step(c.ctx))
+	}
+}
+
+// checkOrigin fails unless the origin has every row as it was last acknowledged.
+func (c cluster) checkOrigin(t *trainer) {
+	c.t.Helper()
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins))
+	c.must(err)
+	defer origin.Close()
+	ids := map[string][]uint64{}
+	for name := range t.history {
+		ids[name.table] = append(ids[name.table], name.id)
+	}
+	for table, ids := range ids {
+		rows, err := origin.Read(c.ctx, table, ids)
+		c.must(err)
+		for i, got := range rows {
+			if want := t.latest(rowName{table, ids[i]}); !bytes.Equal(got.Value, want.value) || got.Version < want.version {
+				c.t.Fatalf("%s %d was acknowledged at version %d, and the origin has %d", table, ids[i], want.version, got.Version)
+			}
+		}
+	}
+}
+
+// awaitWhole waits until every group has a leader and three voters that are up.
+func (c cluster) awaitWhole() {
+	c.t.Helper()
+	c.await(func() error {
+		status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+		for _, g := range status.GetGroups() {
+			if g.Leader == "" || len(g.Members) != 3 {
+				return fmt.Errorf("group %d is not whole: %v", g.Group, status.Warnings)
+			}
+		}
+		return err
+	})
+}
+
+// checkStuck fails if the origin acknowledges a row, and waits until status says why not.
+func (c cluster) checkStuck(publisher *client.Publisher, why string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, 4*time.Second)
+	defer cancel()
+	batch := client.Batch{Table: "users"}
+	for i := range 100 {
+		batch.Deletes = append(batch.Deletes, idOf(rowsInTable+i))
+	}
+	if versions, _ := publisher.Publish(ctx, batch); slices.Max(versions) != 0 {
+		c.t.Fatal("a row was acknowledged")
+	}
+	c.await(func() error {
+		status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+		if warnings := fmt.Sprint(status.GetWarnings()); err == nil && !strings.Contains(warnings, why) {
+			return fmt.Errorf("no warning says %q: %s", why, warnings)
+		}
+		return err
+	})
+}
+
+func (c cluster) command(arguments ...string) (string, error) {
+	output, err := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath)...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, output)
+	}
+	return string(output), err
+}
+
+func TestPublishingOutlivesAPausedLeader(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	for _, node := range c.Origins {
+		stopTraining := c.inBackground(func() error { return trainer.step(c.ctx) })
+		time.Sleep(100 * time.Millisecond) // so that the pause meets a publish
+		c.must(node.Signal(syscall.SIGSTOP))
+		stopTraining()
+		c.train(trainer)
+		c.must(node.Signal(syscall.SIGCONT))
+		c.awaitWhole()
+	}
+	c.checkOrigin(trainer)
+	c.awaitEqual(trainer)
+}
+
+// Each node in turn loses its data, so in the end every row has come through a snapshot.
+func TestMembersRejoinWithEmptyOrDamagedFolders(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	flip := func(folder string) error {
+		name := filepath.Join(folder, "log-000000000001")
+		log, err := os.ReadFile(name)
+		if err != nil {
+			return err
+		}
+		log[len(log)/4] ^= 1
+		return os.WriteFile(name, log, 0o600)
+	}
+	for i, spoil := range []func(string) error{flip, os.RemoveAll, os.RemoveAll} {
+		c.train(trainer)
+		c.Origins[i].Kill()
+		c.must(spoil(c.Origins[i].Data))
+		c.must(c.Origins[i].Start())
+		c.train(trainer)
+		c.awaitWhole()
+	}
+	if _, err := os.Stat(filepath.Join(c.Origins[0].Data, "damaged-log-000000000001")); err != nil {
+		t.Errorf("the damaged log was not kept: %v", err)
+	}
+	c.checkOrigin(trainer)
+	c.awaitEqual(trainer)
+}
+
+// Plain Raft would have the two elect a leader, and lose what the third alone still holds.
+func TestARolledBackMemberAndALaggardWaitForTheThird(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	keeper, laggard, forgetter := c.Origins[0], c.Origins[1], c.Origins[2]
+	c.train(trainer)
+	forgetter.Kill()
+	backup := t.TempDir()
+	c.must(os.CopyFS(backup, os.DirFS(forgetter.Data)))
+	c.must(forgetter.Start())
+	c.awaitWhole()
+
+	laggard.Kill()
+	c.train(trainer)
+	keeper.Kill()
+	forgetter.Kill()
+	c.must(os.RemoveAll(forgetter.Data))
+	c.must(os.CopyFS(forgetter.Data, os.DirFS(backup)))
+	c.must(forgetter.Start())
+	c.must(laggard.Start())
+	c.checkStuck(trainer.publisher, "until a leader vouches for it or "+keeper.Name+" answers")
+
+	c.must(keeper.Start())
+	c.checkOrigin(trainer)
+	c.train(trainer)
+	c.awaitEqual(trainer)
+}
+
+func TestOneCommandReplacesADeadNode(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.train(trainer)
+	dead := c.Origins[0]
+	if _, err := c.command("replace", dead.Name); err == nil || !strings.Contains(err.Error(), "stop it first") {
+		t.Fatalf("replacing a live node: %v", err)
+	}
+	dead.Kill()
+	spare, err := c.AddOrigin()
+	c.must(err)
+	c.await(func() error { _, err := c.command("replace", dead.Name, "--with", spare.Name); return err })
+
+	c.Origins[1].Kill() // so that every quorum needs the spare
+	c.train(trainer)
+	c.checkOrigin(trainer)
+	c.awaitEqual(trainer)
+}
+
+func TestOneNodeGoesOnAloneOnlyWhenOverridden(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.Origins[2].Kill() // so that the survivor has every row
+	c.train(trainer)
+	c.Origins[1].Kill()
+	c.checkStuck(trainer.publisher, "no leader")
+	for _, node := range c.Origins[1:] {
+		c.must(os.RemoveAll(node.Data))
+		c.must(node.Start())
+	}
+	c.checkStuck(trainer.publisher, "freshet override")
+
+	if _, err := c.command("override"); err == nil {
+		t.Fatal("an override needs no consent")
+	}
+	_, err := c.command("override", "--accept-data-loss")
+	c.must(err)
+	c.awaitWhole()
+	c.checkOrigin(trainer)
+	c.train(trainer)
+	c.awaitEqual(trainer)
+}
