@@ -62,7 +62,20 @@ func (p *Process) Kill() {
 	}
 }
 
-// Err returns an error, with the end of the log, if the process exited without being killed.
+// Stop asks the process to end, waits until it has, and fails unless it ended cleanly.
+func (p *Process) Stop() error {
+	if err := p.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	<-p.exited
+	state := p.command.ProcessState
+	if p.command = nil; !state.Success() {
+		return fmt.Errorf("%s did not stop cleanly (%s). Its log ends:\n%s", p.Name, state, p.Log(40))
+	}
+	return nil
+}
+
+// Err returns an error, with the end of the log, if the process exited unasked.
 func (p *Process) Err() error {
 	if p.command == nil {
 		return nil

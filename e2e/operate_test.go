@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/checkpoint"
+	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+// forge replaces bytes in a stopped node's checkpoints, and gives them valid checksums again.
+func (c cluster) forge(node *local.Process, old, new []byte) {
+	folder, err := disk.OS(node.Data)
+	c.must(err)
+	for p := range 6 {
+		name, label := fmt.Sprintf("partition-%04d", p), fmt.Sprintf("e2e: partition %d of 6 in 3 groups", p)
+		var contents bytes.Buffer
+		c.must(checkpoint.Read(folder, name, label, func(r io.Reader) error {
+			_, err := contents.ReadFrom(r)
+			return err
+		}))
+		c.must(checkpoint.Write(folder, name, label, func(w io.Writer) error {
+			_, err := w.Write(bytes.ReplaceAll(contents.Bytes(), old, new))
+			return err
+		}))
+	}
+}
+
+func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	right, wrong := client.Encode(nil, client.FP32, []float32{1, 2, 3, 4}), client.Encode(nil, client.FP32, []float32{1, 2, 3, 5})
+	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: right}))
+	c.must(trainer.step(c.ctx))
+	c.awaitEqual(trainer)
+	c.must(host.Stop())
+	c.forge(host, right, wrong)
+	c.must(host.Start())
+	reader := c.reader("europe")
+	c.await(func() error {
+		rows, err := reader.Lookup(c.ctx, "users", []uint64{7})
+		if err == nil && !bytes.Equal(rows.Value(0), wrong) {
+			t.Fatal("the forgery did not take, so there is nothing to mend")
+		}
+		return err
+	})
+
+	response, err := client.Verify(c.ctx, local.Addresses(c.Origins))
+	c.must(err)
+	mended := uint64(0)
+	for _, audit := range response.Audits {
+		if mended += audit.HostRowsMended; !audit.Complete || audit.RelayRowsMended > 0 {
+			t.Errorf("audit: %v", audit)
+		}
+	}
+	if mended != 1 {
+		t.Errorf("mended %d rows on hosts, want 1", mended)
+	}
+	c.must(trainer.checkHost(c.ctx, host.Address))
+}
+
+func TestATableIsAddedAndABadEditRefusedWithoutARestart(t *testing.T) {
+	c := start(t, smallest())
+	trainer, reader := newTrainer(c.publisher("trainer")), c.reader("europe")
+	edit := func(old, new string) {
+		text, err := os.ReadFile(c.ConfigPath)
+		c.must(err)
+		c.must(os.WriteFile(c.ConfigPath, bytes.Replace(text, []byte(old), []byte(new), 1), 0o600))
+	}
+	edit("tables:", "tables:\n  - {name: shops, format: bf16, dimension: 1}")
+	c.await(func() error {
+		return trainer.publish(c.ctx, client.Batch{Table: "shops", IDs: []uint64{1}, Values: []byte{0, 1}})
+	})
+
+	edit("1Gbps", "plenty")
+	c.await(func() error {
+		warnings := slices.DeleteFunc(c.status().Warnings, func(w *freshetv1.Warning) bool { return w.Code != "node_trouble" })
+		if len(warnings) != len(c.Origins)+len(c.Relays["europe"]) {
+			return fmt.Errorf("not every node has refused the edit: %v", warnings)
+		}
+		return nil
+	})
+	c.must(trainer.step(c.ctx))
+	c.awaitEqual(trainer)
+	c.await(func() error {
+		_, err := reader.Lookup(c.ctx, "shops", []uint64{1})
+		return err
+	})
+}
+
+func TestEveryNodeStopsCleanlyWhenAsked(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	for _, node := range c.Processes() {
+		c.must(trainer.step(c.ctx))
+		c.must(node.Stop())
+		c.must(node.Start())
+	}
+	c.awaitEqual(trainer)
+}
