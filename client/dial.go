@@ -19,8 +19,12 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
 
-// describePatience is how long one node may take to describe the cluster.
-const describePatience = 3 * time.Second
+const (
+	// describePatience is how long to wait for one node of several, when another would do.
+	describePatience = 3 * time.Second
+	// connectPatience is how long a node may take to accept a connection before it counts as down.
+	connectPatience = 20 * time.Second
+)
 
 // dial returns a connection that connects when first used. The caller's options win.
 func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
@@ -28,7 +32,7 @@ func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: describePatience}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectPatience}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
@@ -40,8 +44,6 @@ func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 
 // describe asks one node for the shape of the cluster.
 func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, describePatience)
-	defer cancel()
 	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
 	if err != nil {
 		return nil, err

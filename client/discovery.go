@@ -115,8 +115,12 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 	return nil
 }
 
-// ask returns the descriptions of the relays that answer, and the errors of the rest.
+// ask returns the descriptions of the relays that answer, and the errors of the
+// rest. It waits for the first as long as ctx allows, and only briefly for the others.
 func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hurry := sync.OnceFunc(func() { time.AfterFunc(describePatience, cancel) })
 	addresses := slices.Sorted(maps.Keys(d.relays))
 	descriptions := make([]*freshetv1.DescribeResponse, len(addresses))
 	failures := make([]error, len(addresses))
@@ -130,6 +134,7 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 				failures[i] = fmt.Errorf("%s is %s, which is not a relay: give a relay's address", address, description.Node)
 			default:
 				descriptions[i] = description
+				hurry()
 			}
 		})
 	}

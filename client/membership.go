@@ -79,6 +79,8 @@ func describeOrigin(ctx context.Context, origins []string, options []grpc.DialOp
 		return nil, err
 	}
 	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	defer cancel()
 	return describe(ctx, connection)
 }
 

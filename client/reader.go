@@ -78,9 +78,11 @@ func (r *Reader) follow(ctx context.Context, d *discovery) {
 		case <-r.doubt:
 		case <-time.After(refreshEvery):
 		}
-		if view, err := d.refresh(ctx); err == nil {
+		attempt, cancel := context.WithTimeout(ctx, connectPatience)
+		if view, err := d.refresh(attempt); err == nil {
 			r.routes.Store(view)
 		}
+		cancel()
 		select {
 		case <-ctx.Done():
 		case <-time.After(refreshGap):
