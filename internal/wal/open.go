@@ -51,10 +51,15 @@ func Open(folder disk.FS) (*Log, Contents, error) {
 	}
 	contents, err := l.recover()
 	if err == nil {
+		// An earlier start may have failed before its segment's name was durable.
+		// A later name must not outlive that one, or the gap would look like damage.
+		err = folder.SyncFolder()
+	}
+	if err == nil {
 		contents.Segment, err = l.Rotate()
 	}
 	if err != nil {
-		return nil, Contents{}, errors.Join(fmt.Errorf("open the log in %s: %w", folder, err), l.closeFiles())
+		return nil, Contents{}, errors.Join(fmt.Errorf("open the log in %s: %w", folder, err), contents.Damage, l.closeFiles())
 	}
 	return l, contents, nil
 }
@@ -138,6 +143,12 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 	}
 	if segment < l.segment {
 		return nil
+	}
+	if offset == 0 {
+		// Take its number again, so that starts that keep failing leave one file and not many.
+		l.segment--
+		delete(l.files, segment)
+		return file.Close()
 	}
 	return r.settle(previous, offset)
 }
