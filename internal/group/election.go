@@ -11,7 +11,7 @@ import (
 const (
 	heartbeatTicks = 2
 	// A leader steps down when it has heard no quorum for one or two spans of quorumTicks.
-	quorumTicks = 20
+	quorumTicks = 14
 	// leaderSilence is how long followers stand by a leader that says nothing.
 	leaderSilence = 800 * time.Millisecond
 	// seatStagger keeps the seats from campaigning together and splitting the vote.

@@ -19,13 +19,14 @@ import (
 // machine outlives its processes.
 type machine struct {
 	*world
-	name     string
-	folder   *disk.Memory
-	backups  []*disk.Memory
-	diskTime time.Duration
-	wallSkew time.Duration
-	process  *process // nil while it is down
-	replicas []*replica.Node
+	name    string
+	folder  *disk.Memory
+	backups []*disk.Memory
+	// A write takes leastDiskTime and up to diskTime more.
+	leastDiskTime, diskTime time.Duration
+	wallSkew                time.Duration
+	process                 *process // nil while it is down
+	replicas                []*replica.Node
 	// held keeps it down. retired says that its seats are being moved.
 	held      int
 	retired   bool
@@ -154,16 +155,16 @@ func (p *process) Go(lane group.Lane, work, then func(now time.Duration)) {
 }
 
 func (p *process) work(lane group.Lane) {
-	span := 200 * time.Microsecond
+	least, span := time.Duration(0), 200*time.Microsecond
 	switch {
 	case lane == group.LogLane:
-		span = p.diskTime
+		least, span = p.leastDiskTime, p.diskTime
 	case lane == group.CheckpointLane:
 		span = 100 * time.Millisecond
 	case p.chance(p.rough):
 		span = 50 * time.Millisecond
 	}
-	p.after(p.upTo(span), func() {
+	p.after(least+p.upTo(span), func() {
 		j := p.lanes[lane][0]
 		j.work(p.clock())
 		p.after(p.upTo(span), func() {

@@ -59,12 +59,15 @@ func (n *Node) Terms() map[uint32]uint64 {
 // hindrance says what holds up a member that has been admitted.
 func (m *member) hindrance(now time.Duration) string {
 	var down, empty []string
+	able := 0 // voters that are up with their data
 	for _, s := range m.known.Seats {
 		switch {
-		case s.Node == m.name():
+		case !s.Voter:
+		case s.Node == m.name() || m.seated(now, s.Node):
+			able++
 		case !m.up(now, s.Node):
 			down = append(down, s.Node)
-		case !m.seated(now, s.Node):
+		default:
 			empty = append(empty, s.Node)
 		}
 	}
@@ -77,8 +80,8 @@ func (m *member) hindrance(now time.Duration) string {
 		return ""
 	case len(down) > 0:
 		return fmt.Sprintf("there is no leader, and no answer from %s: start what is down, or if it is gone for good see `freshet override`", list(down))
-	case len(empty) > 1:
-		return fmt.Sprintf("there is no leader, and %s have lost their data: restore a disk, or see `freshet override`", list(empty))
+	case able < 2:
+		return fmt.Sprintf("there is no leader, and the data of %s is lost: restore a disk, or see `freshet override`", list(empty))
 	}
 	return "the group is electing a leader"
 }
