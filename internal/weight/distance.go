@@ -2,79 +2,72 @@ package weight
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/larkfeed/freshet/internal/row"
 )
 
-// Distance returns the squared Euclidean distance between two packed rows of
-// the same length. A nil row is all zeros. The last bits of the result depend
-// on the processor.
-func Distance(format row.Format, a, b []byte) float32 {
+// Steps sums the differences between the weights of two rows.
+// The last bits of each sum depend on the processor.
+type Steps struct{ Sizes, Squares float32 }
+
+func (s *Steps) add(step float32) {
+	s.Sizes += float32(math.Abs(float64(step)))
+	s.Squares += step * step
+}
+
+// Distance returns the squared Euclidean distance between two rows, as for Compare.
+func Distance(format row.Format, a, b []byte) float32 { return Compare(format, a, b).Squares }
+
+// Compare sums the steps between two packed rows of the same length.
+// A nil row is all zeros.
+func Compare(format row.Format, a, b []byte) Steps {
 	if a == nil {
 		a, b = b, a
 	}
 	if a == nil {
-		return 0
+		return Steps{}
 	}
 	if b == nil {
-		return norm(format, a)
+		b = zeros(len(a))
 	}
+	if format == row.Int8 {
+		return compareInt8(a, b)
+	}
+	steps, done := compareVector(format, a, b[:len(a)])
+	for size := format.Bytes(1); done+size <= len(a); done += size {
+		steps.add(floatAt(format, a, done) - floatAt(format, b, done))
+	}
+	return steps
+}
+
+// blank reads as zero weights in every format. It is never written.
+var blank [4 * row.MaxDimension]byte
+
+func zeros(size int) []byte {
+	if size > len(blank) {
+		return make([]byte, size)
+	}
+	return blank[:size]
+}
+
+func floatAt(format row.Format, packed []byte, offset int) float32 {
 	switch format {
-	case row.FP32:
-		return distanceFP32(a, b)
 	case row.FP16:
-		return distanceFP16(a, b)
+		return FromFP16(binary.LittleEndian.Uint16(packed[offset:]))
 	case row.BF16:
-		return distanceBF16(a, b)
+		return FromBF16(binary.LittleEndian.Uint16(packed[offset:]))
 	default:
-		return distanceInt8(a, b)
+		return fp32At(packed, offset)
 	}
 }
 
-// zeros reads as zero weights in every format. It is never written.
-var zeros [4*row.MaxDimension + 8]byte
-
-func norm(format row.Format, a []byte) float32 {
-	if len(a) > len(zeros) {
-		return Distance(format, a, make([]byte, len(a)))
-	}
-	return Distance(format, a, zeros[:len(a)])
-}
-
-func distanceFP32(a, b []byte) float32 {
-	sum, done := distanceFP32Vector(a, b[:len(a)])
-	for i := done; i+4 <= len(a); i += 4 {
-		step := fp32At(a, i) - fp32At(b, i)
-		sum += step * step
-	}
-	return sum
-}
-
-func distanceFP16(a, b []byte) float32 {
-	sum, done := distanceFP16Vector(a, b[:len(a)])
-	for i := done; i+2 <= len(a); i += 2 {
-		step := FromFP16(binary.LittleEndian.Uint16(a[i:])) - FromFP16(binary.LittleEndian.Uint16(b[i:]))
-		sum += step * step
-	}
-	return sum
-}
-
-func distanceBF16(a, b []byte) float32 {
-	sum, done := distanceBF16Vector(a, b[:len(a)])
-	for i := done; i+2 <= len(a); i += 2 {
-		step := FromBF16(binary.LittleEndian.Uint16(a[i:])) - FromBF16(binary.LittleEndian.Uint16(b[i:]))
-		sum += step * step
-	}
-	return sum
-}
-
-func distanceInt8(a, b []byte) float32 {
+func compareInt8(a, b []byte) (steps Steps) {
 	codesA, gridA := SplitInt8(a)
 	codesB, gridB := SplitInt8(b)
-	var sum float32
-	for i, code := range codesA {
-		step := gridA.At(code) - gridB.At(codesB[i])
-		sum += step * step
+	steps, done := compareCodesVector(codesA, codesB[:len(codesA)], gridA, gridB)
+	for i := done; i < len(codesA); i++ {
+		steps.add(gridA.At(codesA[i]) - gridB.At(codesB[i]))
 	}
-	return sum
+	return steps
 }

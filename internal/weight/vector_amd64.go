@@ -2,7 +2,11 @@
 
 package weight
 
-import "github.com/klauspost/cpuid/v2"
+import (
+	"github.com/klauspost/cpuid/v2"
+
+	"github.com/larkfeed/freshet/internal/row"
+)
 
 // Each function here handles as many whole groups of eight weights as it can,
 // and says how far it got. Plain Go does the rest.
@@ -25,25 +29,27 @@ func unpackFP16Vector(weights []float32, packed []byte) (done int) {
 	return done
 }
 
-func distanceFP32Vector(a, b []byte) (sum float32, bytes int) {
-	if bytes = len(a) &^ 31; bytes == 0 || !vectors {
-		return 0, 0
+func compareVector(format row.Format, a, b []byte) (steps Steps, bytes int) {
+	if bytes = len(a) &^ (format.Bytes(8) - 1); bytes == 0 || !vectors {
+		return Steps{}, 0
 	}
-	return squaresFP32(&a[0], &b[0], bytes), bytes
+	switch format {
+	case row.FP16:
+		steps.Sizes, steps.Squares = stepsFP16(&a[0], &b[0], bytes)
+	case row.BF16:
+		steps.Sizes, steps.Squares = stepsBF16(&a[0], &b[0], bytes)
+	default:
+		steps.Sizes, steps.Squares = stepsFP32(&a[0], &b[0], bytes)
+	}
+	return steps, bytes
 }
 
-func distanceFP16Vector(a, b []byte) (sum float32, bytes int) {
-	if bytes = len(a) &^ 15; bytes == 0 || !vectors {
-		return 0, 0
+func compareCodesVector(a, b []byte, gridA, gridB Grid) (steps Steps, done int) {
+	if done = len(a) &^ 7; done == 0 || !vectors {
+		return Steps{}, 0
 	}
-	return squaresFP16(&a[0], &b[0], bytes), bytes
-}
-
-func distanceBF16Vector(a, b []byte) (sum float32, bytes int) {
-	if bytes = len(a) &^ 15; bytes == 0 || !vectors {
-		return 0, 0
-	}
-	return squaresBF16(&a[0], &b[0], bytes), bytes
+	steps.Sizes, steps.Squares = stepsInt8(&a[0], &b[0], done, gridA, gridB)
+	return steps, done
 }
 
 //go:noescape
@@ -53,10 +59,13 @@ func narrow(packed *byte, weights *float32, count int)
 func widen(weights *float32, packed *byte, count int)
 
 //go:noescape
-func squaresFP32(a, b *byte, bytes int) float32
+func stepsFP32(a, b *byte, bytes int) (sizes, squares float32)
 
 //go:noescape
-func squaresFP16(a, b *byte, bytes int) float32
+func stepsFP16(a, b *byte, bytes int) (sizes, squares float32)
 
 //go:noescape
-func squaresBF16(a, b *byte, bytes int) float32
+func stepsBF16(a, b *byte, bytes int) (sizes, squares float32)
+
+//go:noescape
+func stepsInt8(a, b *byte, bytes int, gridA, gridB Grid) (sizes, squares float32)

@@ -30,69 +30,111 @@ loop:
 	VZEROUPPER
 	RET
 
-// ADD_SQUARES adds the squares of Y1-Y2 to the lanes of Y0.
-#define ADD_SQUARES \
-	VSUBPS Y2, Y1, Y1 \
-	VMULPS Y1, Y1, Y1 \
-	VADDPS Y1, Y0, Y0
+// START clears the sums of sizes (Y0) and of squares (Y3), and makes Y4 a mask
+// of all but the sign bits.
+#define START \
+	VXORPS   Y0, Y0, Y0 \
+	VXORPS   Y3, Y3, Y3 \
+	VPCMPEQD Y4, Y4, Y4 \
+	VPSRLD   $1, Y4, Y4
 
-// SUM_LANES leaves the sum of Y0's lanes in X0.
+// ADD_STEPS adds the steps from Y2 to Y1 to the sums.
+#define ADD_STEPS \
+	VSUBPS Y2, Y1, Y1 \
+	VANDPS Y4, Y1, Y1 \
+	VADDPS Y1, Y0, Y0 \
+	VMULPS Y1, Y1, Y1 \
+	VADDPS Y1, Y3, Y3
+
+// SUM_LANES leaves the total of sizes in X0, and that of squares in X1.
 #define SUM_LANES \
+	VHADDPS      Y3, Y0, Y0 \
 	VEXTRACTF128 $1, Y0, X1 \
 	VADDPS       X1, X0, X0 \
 	VHADDPS      X0, X0, X0 \
-	VHADDPS      X0, X0, X0 \
+	VMOVSHDUP    X0, X1     \
 	VZEROUPPER
 
-// func squaresFP32(a, b *byte, bytes int) float32
-TEXT ·squaresFP32(SB), NOSPLIT, $0-28
-	MOVQ   a+0(FP), SI
-	MOVQ   b+8(FP), DI
-	MOVQ   bytes+16(FP), CX
-	VXORPS Y0, Y0, Y0
+// func stepsFP32(a, b *byte, bytes int) (sizes, squares float32)
+TEXT ·stepsFP32(SB), NOSPLIT, $0-32
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ bytes+16(FP), CX
+	START
 
 loop:
 	VMOVUPS -32(SI)(CX*1), Y1
 	VMOVUPS -32(DI)(CX*1), Y2
-	ADD_SQUARES
+	ADD_STEPS
 	SUBQ  $32, CX
 	JNZ   loop
 	SUM_LANES
-	MOVSS X0, ret+24(FP)
+	MOVSS X0, sizes+24(FP)
+	MOVSS X1, squares+28(FP)
 	RET
 
-// func squaresFP16(a, b *byte, bytes int) float32
-TEXT ·squaresFP16(SB), NOSPLIT, $0-28
-	MOVQ   a+0(FP), SI
-	MOVQ   b+8(FP), DI
-	MOVQ   bytes+16(FP), CX
-	VXORPS Y0, Y0, Y0
+// func stepsFP16(a, b *byte, bytes int) (sizes, squares float32)
+TEXT ·stepsFP16(SB), NOSPLIT, $0-32
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ bytes+16(FP), CX
+	START
 
 loop:
 	VCVTPH2PS -16(SI)(CX*1), Y1
 	VCVTPH2PS -16(DI)(CX*1), Y2
-	ADD_SQUARES
+	ADD_STEPS
 	SUBQ  $16, CX
 	JNZ   loop
 	SUM_LANES
-	MOVSS X0, ret+24(FP)
+	MOVSS X0, sizes+24(FP)
+	MOVSS X1, squares+28(FP)
 	RET
 
-// func squaresBF16(a, b *byte, bytes int) float32
-TEXT ·squaresBF16(SB), NOSPLIT, $0-28
-	MOVQ   a+0(FP), SI
-	MOVQ   b+8(FP), DI
-	MOVQ   bytes+16(FP), CX
-	VXORPS Y0, Y0, Y0
+// func stepsBF16(a, b *byte, bytes int) (sizes, squares float32)
+TEXT ·stepsBF16(SB), NOSPLIT, $0-32
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ bytes+16(FP), CX
+	START
 
 loop:
 	VPMOVZXWD -16(SI)(CX*1), Y1
 	VPMOVZXWD -16(DI)(CX*1), Y2
 	VPSLLD    $16, Y1, Y1
 	VPSLLD    $16, Y2, Y2
-	ADD_SQUARES
+	ADD_STEPS
 	SUBQ  $16, CX
 	JNZ   loop
 	SUM_LANES
-	MOVSS X0, ret+24(FP)
+	MOVSS X0, sizes+24(FP)
+	MOVSS X1, squares+28(FP)
+	RET
+
+// func stepsInt8(a, b *byte, bytes int, gridA, gridB Grid) (sizes, squares float32)
+TEXT ·stepsInt8(SB), NOSPLIT, $0-48
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ bytes+16(FP), CX
+	VBROADCASTSS gridA_Scale+24(FP), Y5
+	VBROADCASTSS gridA_Bias+28(FP), Y6
+	VBROADCASTSS gridB_Scale+32(FP), Y7
+	VBROADCASTSS gridB_Bias+36(FP), Y8
+	START
+
+loop:
+	VPMOVZXBD -8(SI)(CX*1), Y1
+	VPMOVZXBD -8(DI)(CX*1), Y2
+	VCVTDQ2PS Y1, Y1
+	VCVTDQ2PS Y2, Y2
+	VMULPS    Y5, Y1, Y1
+	VADDPS    Y6, Y1, Y1
+	VMULPS    Y7, Y2, Y2
+	VADDPS    Y8, Y2, Y2
+	ADD_STEPS
+	SUBQ  $8, CX
+	JNZ   loop
+	SUM_LANES
+	MOVSS X0, sizes+40(FP)
+	MOVSS X1, squares+44(FP)
 	RET

@@ -2,10 +2,11 @@
 
 package weight
 
+import "github.com/larkfeed/freshet/internal/row"
+
 // Without vector instructions, plain Go does all of the work.
 
-func packFP16Vector([]byte, []float32) int          { return 0 }
-func unpackFP16Vector([]float32, []byte) int        { return 0 }
-func distanceFP32Vector(_, _ []byte) (float32, int) { return 0, 0 }
-func distanceFP16Vector(_, _ []byte) (float32, int) { return 0, 0 }
-func distanceBF16Vector(_, _ []byte) (float32, int) { return 0, 0 }
+func packFP16Vector([]byte, []float32) int                   { return 0 }
+func unpackFP16Vector([]float32, []byte) int                 { return 0 }
+func compareVector(_ row.Format, _, _ []byte) (Steps, int)   { return Steps{}, 0 }
+func compareCodesVector(_, _ []byte, _, _ Grid) (Steps, int) { return Steps{}, 0 }

@@ -62,18 +62,23 @@ func TestEveryFP16SurvivesBothPaths(t *testing.T) {
 	}
 }
 
-func TestDistanceAgreesWithUnpack(t *testing.T) {
+func TestCompareAgreesWithUnpack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		format := rapid.SampledFrom(formats).Draw(t, "format")
 		count := rapid.IntRange(1, 40).Draw(t, "dimension")
 		weights := rapid.SliceOfN(rapid.Float32Range(-4, 4), count, count)
 		a, b := Pack(nil, format, weights.Draw(t, "a")), Pack(nil, format, weights.Draw(t, "b"))
-		var distance, norm float64
+		var sizes, distance, norm float64
 		for i, w := range Unpack(nil, format, a) {
 			distance += math.Pow(float64(w-Unpack(nil, format, b)[i]), 2)
+			sizes += math.Abs(float64(w - Unpack(nil, format, b)[i]))
 			norm += math.Pow(float64(w), 2)
 		}
-		for _, c := range [][2]float64{{float64(Distance(format, a, b)), distance}, {float64(Distance(format, nil, a)), norm}} {
+		for _, c := range [][2]float64{
+			{float64(Compare(format, a, b).Sizes), sizes},
+			{float64(Distance(format, a, b)), distance},
+			{float64(Distance(format, nil, a)), norm},
+		} {
 			if math.Abs(c[0]-c[1]) > 1e-5*c[1]+1e-30 {
 				t.Fatalf("got %g, want %g", c[0], c[1])
 			}
