@@ -1,24 +1,31 @@
 // Package coding packs rows of one table into a block that decodes by itself
-// and checks itself.
+// and checks itself. Where the receiver holds an earlier value of a row, only
+// the change is sent (package delta), and only enough of the key to find it.
 //
-//	| checksum: 4 bytes | row | row | ...
-//	row: | key: 8 bytes | version: 8 bytes | live: 1 byte | value, if live |
+//	| checksum: 4 bytes | the values of raw rows | a stack of bits |
+//
+// The stack (package bitstack) holds, from its top at the block's end:
+//
+//	the number of rows, and how many of them are brief
+//	the keys of brief rows: gaps between sorted stems, then each one's further bits
+//	the other rows' keys, in full
+//	versions: the newest second, then each row's age in seconds and its count
+//	each row's kind
+//	the rows that package delta coded
+//
+// Each field of all rows is packed together, by package column.
+//
+// The checksum covers the decoded keys, versions and values. So it catches a
+// wrong base or a prefix that named the wrong row as well as damage.
 package coding
 
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/weight"
-)
-
-const (
-	checksumBytes = 4
-	headBytes     = 17
 )
 
 var (
@@ -34,9 +41,13 @@ type Change struct {
 	row.Row
 	// Base is the value that the receiver holds, or nil if there is none or it is unknown.
 	Base []byte
-	// Brief says that no other key of the table shares the key's first prefix bits.
-	Brief bool
+	// Prefix is a number of leading bits in which the key differs from all
+	// others of the table, or zero if that is unknown. It is used only with a Base.
+	Prefix int
 }
+
+// brief reports whether the receiver can find the row from a prefix of its key.
+func (c *Change) brief() bool { return c.Base != nil && c.Prefix > 0 }
 
 // Bases is the receiver's copy of a table.
 type Bases interface {
@@ -44,66 +55,29 @@ type Bases interface {
 	Base(first, last row.Key) (row.Row, bool)
 }
 
-// PrefixBits returns how many leading bits of a key name a row in a table of that size.
-func PrefixBits(rowsInTable int) int { return bits.Len(uint(rowsInTable)) + 5 }
+// MaxRows returns the most rows of t that a block may hold. It bounds a
+// decoder's memory, as a row that has hardly changed takes only a few bits.
+func MaxRows(t row.Table) int { return min(1<<positionBits, 16<<20/max(t.Width(), 1)) }
 
-// Encoder makes blocks. The zero value is ready. It is not safe for concurrent use.
-type Encoder struct{}
+// The kinds of row, the most common first.
+const (
+	fromBase uint64 = iota
+	fromZero
+	raw
+	unchanged
+	deleted
+)
 
-// Append appends a block of the changes to dst. Their keys must be distinct,
-// and t must not be dense. It may reorder changes.
-func (e *Encoder) Append(dst []byte, t row.Table, prefixBits int, changes []Change) []byte {
-	start := len(dst)
-	dst = append(dst, make([]byte, checksumBytes)...)
-	for _, change := range changes {
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(change.Key))
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(change.Version))
-		if change.Deleted() {
-			dst = append(dst, 0)
-		} else {
-			dst = append(append(dst, 1), change.Value...)
-		}
-	}
-	binary.LittleEndian.PutUint32(dst[start:], checksum(t, dst[start+checksumBytes:]))
-	return dst
-}
+const checksumBytes = 4
 
-// Decoder reads blocks. The zero value is ready. It is not safe for concurrent use.
-type Decoder struct{ rows []row.Row }
+// checksum is a running hash of a table's rows.
+type checksum uint64
 
-// Decode returns all of a block's rows or none. They may alias the block, and
-// are valid until the next call.
-func (d *Decoder) Decode(block []byte, t row.Table, bases Bases) ([]row.Row, error) {
-	if len(block) < checksumBytes || !t.Valid() || t.Dense() {
-		return nil, ErrMalformed
-	}
-	rest := block[checksumBytes:]
-	if binary.LittleEndian.Uint32(block) != checksum(t, rest) {
-		return nil, ErrBase
-	}
-	d.rows = d.rows[:0]
-	for width := t.Width(); len(rest) > 0; {
-		if len(rest) < headBytes {
-			return nil, ErrMalformed
-		}
-		r := row.Row{Key: row.Key(binary.LittleEndian.Uint64(rest)), Version: row.Version(binary.LittleEndian.Uint64(rest[8:]))}
-		live := rest[headBytes-1] != 0
-		rest = rest[headBytes:]
-		if live {
-			if len(rest) < width {
-				return nil, ErrMalformed
-			}
-			r.Value, rest = rest[:width:width], rest[width:]
-		}
-		d.rows = append(d.rows, r)
-	}
-	return d.rows, nil
-}
-
-func checksum(t row.Table, rows []byte) uint32 { return uint32(xxh3.Hash(rows) ^ uint64(t)>>20) }
-
-// Measure returns the squared distance from base to value, and about how many
-// bytes the change takes in a block. A nil base or value counts as zeros.
-func Measure(t row.Table, base, value []byte) (distance float32, bytes int) {
-	return weight.Distance(t.Format(), base, value), headBytes + len(value)
+func (c *checksum) add(r *row.Row) {
+	var record [32]byte
+	binary.LittleEndian.PutUint64(record[0:], uint64(*c))
+	binary.LittleEndian.PutUint64(record[8:], uint64(r.Key))
+	binary.LittleEndian.PutUint64(record[16:], uint64(r.Version))
+	binary.LittleEndian.PutUint64(record[24:], xxh3.Hash(r.Value))
+	*c = checksum(xxh3.Hash(record[:]))
 }

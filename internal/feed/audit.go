@@ -64,7 +64,7 @@ func (s *Sender) queueFindings(table row.Table, found findings) {
 		s.queueFinding(&wire.Message{Body: &wire.Message_Gone{Gone: gone}})
 	}
 	mend := &wire.Mend{SenderFrontier: frontier}
-	var encoder coding.Encoder
+	encoder := coding.Encoder{Compress: s.feed.delta}
 	var changes []coding.Change
 	for i, r := range found.mends {
 		if table.Dense() {
@@ -73,7 +73,7 @@ func (s *Sender) queueFindings(table row.Table, found findings) {
 		}
 		changes = append(changes, coding.Change{Row: r})
 		if i == len(found.mends)-1 || len(changes)*table.Width() >= mendBlockBytes {
-			rows := &wire.Rows{Table: uint64(table), Block: encoder.Append(nil, table, coding.PrefixBits(0), changes), Mend: mend}
+			rows := &wire.Rows{Table: uint64(table), Block: encoder.Append(nil, table, changes), Mend: mend}
 			s.queueFinding(&wire.Message{Body: &wire.Message_Rows{Rows: rows}})
 			changes = changes[:0]
 		}

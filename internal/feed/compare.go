@@ -136,6 +136,8 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 	onlyTheirs := func() {
 		if theirs := listing[0]; !theirs.deleted && theirs.version <= f.partition.Rows.Frontier {
 			found.gone = append(found.gone, uint64(theirs.key))
+		} else if !theirs.deleted {
+			f.strangers = max(f.strangers, theirs.version)
 		}
 		listing = listing[1:]
 	}

@@ -23,8 +23,10 @@ type Feed struct {
 	delta  bool
 	// ahead is the rows of which the receiver has a newer version than we do.
 	// Our value is no base for those.
-	ahead  map[priority.Ref]row.Version
-	sender *Sender
+	ahead map[priority.Ref]row.Version
+	// strangers is the newest version at which the receiver listed a row that we did not have yet.
+	strangers row.Version
+	sender    *Sender
 	// deliveries is what the next note will say; see TakeDeliveries.
 	deliveries []byte
 	noted      bool
@@ -33,7 +35,7 @@ type Feed struct {
 // Options says how a feed sends.
 type Options struct {
 	Policy priority.Policy
-	// Delta codes rows against the receiver's values.
+	// Delta codes rows against the receiver's values, and compresses those that have none.
 	Delta bool
 	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
 	Noted bool

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -35,8 +36,8 @@ func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out 
 	scratch.chosen = chosen
 	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })
 	for len(chosen) > 0 {
-		run := 1
-		for run < len(chosen) && chosen[run].ref.Table == chosen[0].ref.Table {
+		run, most := 1, coding.MaxRows(f.partition.table(chosen[0].ref).ID())
+		for run < min(len(chosen), most) && chosen[run].ref.Table == chosen[0].ref.Table {
 			run++
 		}
 		out = append(out, s.pack(now, chosen[:run], scratch))
@@ -52,18 +53,21 @@ const maxBlockBytes = 256 << 10
 func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.Message {
 	f := s.feed
 	table := f.partition.table(chosen[0].ref)
-	prefixBits := coding.PrefixBits(table.Len())
+	// A prefix is only safe if we know every key that the receiver has.
+	brief := f.partition.Rows.Frontier >= f.strangers
 	changes := scratch.changes[:0]
 	for _, entry := range chosen {
 		change := coding.Change{Row: f.partition.row(entry.ref)}
-		if entry.base != 0 && !change.Deleted() {
+		if entry.base != 0 {
 			change.Base = f.partition.bases.value(entry.ref.Table, entry.base)
-			change.Brief = alone(table, change.Key.Range(prefixBits))
+			if brief {
+				change.Prefix = prefix(table, change.Key)
+			}
 		}
 		changes = append(changes, change)
 	}
-	scratch.changes = changes
-	rows := &wire.Rows{Table: uint64(table.ID()), Block: scratch.encoder.Append(nil, table.ID(), prefixBits, changes)}
+	scratch.changes, scratch.encoder.Compress = changes, f.delta
+	rows := &wire.Rows{Table: uint64(table.ID()), Block: scratch.encoder.Append(nil, table.ID(), changes)}
 	for _, entry := range chosen {
 		f.delivered(now, entry.ref, scope{}.holding(f.partition.row(entry.ref)))
 	}
@@ -71,13 +75,14 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 	return &wire.Message{Body: &wire.Message_Rows{Rows: rows}}
 }
 
-// alone reports whether a range holds at most one row.
-func alone(table *rowset.Table, keys row.Range) bool {
-	count := 0
-	for range table.Scan(keys.Keys()) {
-		if count++; count > 1 {
-			return false
+// prefix returns how many leading bits tell a key from all others in its table.
+// It looks only at near neighbours: no shorter prefix would be cheaper to send.
+func prefix(table *rowset.Table, key row.Key) int {
+	length := max(row.RangeBits(table.Len(), 2), 1)
+	for slot := range table.Scan(key.Range(length).Keys()) {
+		if other := table.Row(slot).Key; other != key {
+			length = max(length, bits.LeadingZeros64(uint64(key^other))+1)
 		}
 	}
-	return true
+	return length
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/coding"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/tally"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -119,7 +118,8 @@ func (c *Copy) reportLookups(now time.Duration) {
 
 func (c *Copy) prefixBits(id row.Table) int {
 	if table := c.partition.Rows.Existing(id); table != nil {
-		return coding.PrefixBits(table.Len())
+		const spareBits = 5 // so that at most one prefix in 32 is shared
+		return row.RangeBits(table.Len(), 1) + spareBits
 	}
 	return 64
 }
