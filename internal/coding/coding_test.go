@@ -149,6 +149,7 @@ func TestOtherRowsAreCheapToo(t *testing.T) {
 		most     float64
 	}{
 		{"heavy tails", newSample(row.FP16, synthetic(500, 128, heavySteps)), false, 127},
+		{"heavy tails, rounded", newSample(row.BF16, synthetic(500, 128, heavySteps)), false, 79},
 		{"few weights moved", newSample(row.FP16, synthetic(500, 128, sparseSteps)), false, 19},
 		{"none moved", newSample(row.FP16, synthetic(500, 128, gaussianSteps(0))), false, 3.6},
 		{"no base", newSample(row.FP16, synthetic(500, 128, mixedSteps)).withoutBases(), true, 227},

@@ -25,7 +25,12 @@ func Estimate(t row.Table, base, value []byte, steps weight.Steps) int {
 	sizes, dimension := float64(steps.Sizes), float64(t.Dimension())
 	var bits float64
 	if f, ok := lattices[t.Format()].(*floats); ok {
-		moved, spacing := f.survey(base, value)
+		surveyed := min(len(value), longSurvey)
+		if likelyShape(sizes, float64(steps.Squares), t.Dimension()) == gaussian {
+			surveyed = min(surveyed, shortSurvey)
+		}
+		share, spacing := f.survey(base[:surveyed], value[:surveyed])
+		moved := max(share*dimension, 1)
 		bits = moved * (max(log2(sizes/moved)-spacing+gaussianBits, 1) + log2(dimension/moved))
 	} else {
 		_, grid := weight.SplitInt8(value)
@@ -39,17 +44,19 @@ func Estimate(t row.Table, base, value []byte, steps weight.Steps) int {
 	return int(bits/8) + 1
 }
 
-// survey returns how many weights differ, and the mean logarithm of the spacing
-// of values. It works on eight bytes at a time, and looks at no more than
-// surveyBytes, which keeps the sums within their lanes.
-func (f *floats) survey(base, value []byte) (moved, spacing float64) {
-	const surveyBytes = 256
+// How many bytes of a row stand for all of it. A short survey is enough if
+// nearly all weights moved. A long one still keeps its sums within their lanes.
+const shortSurvey, longSurvey = 64, 256
+
+// survey returns the share of weights that differ, and the mean logarithm of
+// the spacing of values. It works on eight bytes at a time.
+func (f *floats) survey(base, value []byte) (share, spacing float64) {
 	laneBits := (1 + f.exponentBits + f.mantissaBits) & 63
 	ones := uint64(1) | 1<<32 | 1<<laneBits | 1<<(32+laneBits)
 	signs := ones << (laneBits - 1)
 	fields := ones * (1<<f.exponentBits - 1)
 	var differing, exponents uint64
-	size := min(len(value), len(base), surveyBytes) &^ 7
+	size := len(value) &^ 7
 	if size == 0 {
 		return 1, math.Inf(-1) // too short to gain much
 	}
@@ -59,10 +66,9 @@ func (f *floats) survey(base, value []byte) (moved, spacing float64) {
 		differing += (changes&^signs + ^signs | changes) & signs >> ((laneBits - 1) & 63)
 		exponents += word >> (f.mantissaBits & 63) & fields
 	}
-	total := func(lanes uint64) float64 { return float64(lanes * ones >> (64 - laneBits)) }
-	moved = max(total(differing), 1) * float64(len(value)) / float64(size)
-	exponent := total(exponents) * float64(laneBits) / float64(8*size)
-	return moved, exponent - float64(f.bias()+int(f.mantissaBits))
+	perLane := float64(laneBits) / float64(8*size)
+	mean := func(lanes uint64) float64 { return float64(lanes*ones>>(64-laneBits)) * perLane }
+	return mean(differing), mean(exponents) - float64(f.bias()+int(f.mantissaBits))
 }
 
 // log2 is within 0.01 of the logarithm of a positive x, and finite for any x.

@@ -32,22 +32,21 @@ func (e *Encoder) newSearch(base, value []byte) search {
 // the steps' sizes and squares. Most rows take a single try.
 func (s *search) run(sizes, squares float64) choice {
 	count := len(s.all.bases)
-	s.try(choice{model: s.fit(gaussian, sizes, count)})
-	if looksGaussian(sizes, squares, count) {
+	likely := likelyShape(sizes, squares, count)
+	if likely == gaussian {
+		s.try(choice{model: s.fit(gaussian, sizes, count)})
 		return s.best
 	}
-	if moved := s.findMoved(); moved < count && s.try(choice{s.fit(gaussian, sizes, moved), true}) {
-		if count = moved; looksGaussian(sizes, squares, count) {
+	if moved := s.findMoved(); moved <= count-count/16 {
+		// Steps too small for the format are rounded away, which only looks like heavy tails.
+		s.try(choice{model: s.fit(gaussian, sizes, count)})
+		if s.try(choice{s.fit(likelyShape(sizes, squares, moved), sizes, moved), true}) && s.best.shape == gaussian {
 			return s.best
 		}
 	}
-	for shape := light; shape < shapes; shape++ {
-		if !s.try(choice{s.fit(shape, sizes, count), s.best.sparse}) {
-			break
-		}
-	}
+	s.try(choice{model: s.fit(likely, sizes, count)})
 	// A few huge steps inflate the mean, and so the scale.
-	for narrower := s.best; narrower.scale >= octave/2; {
+	for narrower := s.best; narrower.shape >= heavy && narrower.scale >= octave/2; {
 		if narrower.scale -= octave / 2; !s.try(narrower) {
 			break
 		}
@@ -58,11 +57,20 @@ func (s *search) run(sizes, squares float64) choice {
 	return s.best
 }
 
-// looksGaussian compares the steps' mean size with their root mean square. For
-// a Gaussian the ratio is 0.798, give or take 0.21/√count; heavy tails lower it.
-func looksGaussian(sizes, squares float64, count int) bool {
+// likelyShape compares the steps' mean size with their root mean square. For a
+// Gaussian the ratio is 0.798, give or take 0.21/√count; heavy tails lower it.
+func likelyShape(sizes, squares float64, count int) shape {
 	root := math.Sqrt(float64(count))
-	return sizes >= (0.798*root-2.5*0.21)*math.Sqrt(squares)
+	switch ratio := sizes / math.Sqrt(squares) / root; {
+	case ratio >= 0.798-2.5*0.21/root:
+		return gaussian
+	case ratio >= 0.73:
+		return light
+	case ratio >= 0.45:
+		return heavy
+	default:
+		return cauchy
+	}
 }
 
 // meanSizes is the mean size of a step at a scale of one. Cauchy's has none: this is typical of a row.
