@@ -102,20 +102,16 @@ func (r *Record) HandOver(row int, now time.Duration) {
 }
 
 // Send notes that the value last handed over, or nil for a delete, is about to
-// be published. It reports false, and notes nothing, if the row is in flight.
-func (r *Record) Send(row int, value []byte, now time.Duration) bool {
+// be published. The row's previous publish must have been settled.
+func (r *Record) Send(row int, value []byte, now time.Duration) {
 	h := r.lock(row)
 	defer h.Unlock()
-	if h.inFlight {
-		return false
-	}
 	if r.options.Bound > 0 && len(h.states) == cap(h.states) {
 		// The second Bound is for lookups and scans that are still under way.
 		h.prune(now - 2*r.options.Bound)
 	}
 	h.inFlight = true
 	h.states = append(h.states, state{version: h.last().version, hash: hash(value), published: never, superseded: never})
-	return true
 }
 
 func (h *history) last() *state { return &h.states[len(h.states)-1] }

@@ -29,9 +29,7 @@ func bytesOf(value string) []byte {
 
 func (s story) send(at int, value string) {
 	s.record.HandOver(0, seconds(at))
-	if !s.record.Send(0, bytesOf(value), seconds(at)) {
-		s.Fatal("the row is in flight")
-	}
+	s.record.Send(0, bytesOf(value), seconds(at))
 }
 
 func (s story) settle(at int, version uint64) []Verdict {

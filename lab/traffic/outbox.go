@@ -29,9 +29,11 @@ type outbox struct {
 	publisher Publisher
 	publishes sync.WaitGroup
 
-	mu      sync.Mutex
-	waiting map[int][]byte
-	calls   int
+	mu       sync.Mutex
+	inFlight []bool
+	// ready has the values that may be sent, and held those of rows in flight.
+	ready, held map[int][]byte
+	calls       int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
@@ -45,7 +47,7 @@ type batch struct {
 }
 
 func newOutbox(t *Traffic, publisher Publisher) *outbox {
-	return &outbox{traffic: t, publisher: publisher, waiting: map[int][]byte{}}
+	return &outbox{traffic: t, publisher: publisher, inFlight: make([]bool, t.model.Rows()), ready: map[int][]byte{}, held: map[int][]byte{}}
 }
 
 // handOver takes rows and their new values.
@@ -54,25 +56,28 @@ func (o *outbox) handOver(values map[int][]byte, at time.Duration) {
 	defer o.mu.Unlock()
 	for row, value := range values {
 		o.traffic.record.HandOver(row, at)
-		o.waiting[row] = value
+		if o.inFlight[row] {
+			o.held[row] = value
+		} else {
+			o.ready[row] = value
+		}
 	}
 }
 
-// dispatch starts to publish the waiting rows that are not in flight.
+// dispatch starts to publish the rows that are ready.
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, open := o.traffic.now(), map[string]*batch{}
-	for row, value := range o.waiting {
+	for row, value := range o.ready {
 		table, id := o.traffic.model.Name(row)
 		b := open[table]
 		if b == nil && o.calls == mostCalls {
 			break
 		}
-		if !o.traffic.record.Send(row, value, now) {
-			continue
-		}
-		delete(o.waiting, row)
+		o.traffic.record.Send(row, value, now)
+		o.inFlight[row] = true
+		delete(o.ready, row)
 		if b == nil {
 			b = &batch{table: table}
 			open[table] = b
@@ -123,9 +128,14 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (verdicts []
 		verdicts = append(verdicts, waited...)
 		if versions[i] != 0 {
 			acknowledged++
-		} else if _, newer := o.waiting[row]; !newer {
-			o.waiting[row] = b.writes[i].Value
+		} else {
+			o.ready[row] = b.writes[i].Value
 		}
+		if newer, ok := o.held[row]; ok {
+			o.ready[row] = newer
+			delete(o.held, row)
+		}
+		o.inFlight[row] = false
 	}
 	o.acknowledged += acknowledged
 	if failure != nil {
@@ -140,7 +150,7 @@ func (o *outbox) drain(ctx context.Context) error {
 	for progress := time.Now(); ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
 		o.dispatch(ctx)
 		o.mu.Lock()
-		done, acknowledged, failure := len(o.waiting) == 0 && o.calls == 0, o.acknowledged, o.failure
+		done, acknowledged, failure := len(o.ready) == 0 && o.calls == 0, o.acknowledged, o.failure
 		o.mu.Unlock()
 		switch {
 		case done:
