@@ -32,4 +32,4 @@ func (q *oldestFirst) Pop(time.Duration, float64) (Ticket, bool) {
 	return ticket, found && q.wheel.remove(ticket)
 }
 
-func (q *oldestFirst) Read(time.Duration, Ref, float32) {}
+func (q *oldestFirst) Read(time.Duration, Ref, Ticket, float32) {}

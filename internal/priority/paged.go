@@ -24,3 +24,11 @@ func (a *paged[T]) grow(i uint32) {
 		a.pages = append(a.pages, new([pageSize]T))
 	}
 }
+
+// get returns element i without making room for it.
+func (a *paged[T]) get(i uint32) (element T) {
+	if int(i>>pageBits) < len(a.pages) {
+		element = a.pages[i>>pageBits][i%pageSize]
+	}
+	return element
+}

@@ -2,14 +2,26 @@ package priority
 
 import "time"
 
+// Time is counted in ticks, and spans of it in targets, so that the policy
+// behaves the same whether the target is a second or an hour.
+const ticksInTarget = 2048
+
+type tick int64
+
+func (t tick) targets() float32 { return float32(t) / ticksInTarget }
+
 // Planner holds what the queues of one partition share.
 type Planner struct {
 	target, bound time.Duration
+	tickLength    time.Duration
 	tables        []table
+	// counting is set by the first Priority queue. Until then rows cost no memory.
+	counting bool
+	writes   meter
 }
 
 type table struct {
-	weight float64
+	weight float32
 	// slots is one more than the highest slot written: about the number of rows.
 	slots uint32
 }
@@ -17,22 +29,28 @@ type table struct {
 // NewPlanner returns the planner of a partition whose rows should arrive
 // within target and must within bound. A bound of zero means that there is none.
 func NewPlanner(target, bound time.Duration) *Planner {
-	return &Planner{target: target, bound: bound}
+	return &Planner{target: target, bound: bound, tickLength: max(1, target/ticksInTarget)}
 }
 
 // SetWeight says how much a table's staleness counts. The default is 1.
-func (p *Planner) SetWeight(table uint32, weight float64) { p.table(table).weight = weight }
-
-// Written records a change to a row. Call it for every change, before Put.
-func (p *Planner) Written(_ time.Duration, ref Ref) {
-	table := p.table(ref.Table)
-	table.slots = max(table.slots, ref.Slot+1)
+func (p *Planner) SetWeight(table uint32, weight float64) {
+	p.table(table).weight = within(float32(weight), 1e-6, 1e6)
 }
 
-// Forget says that a row's slot is free, and may come back as another row.
-func (p *Planner) Forget(ref Ref) {
-	if table := p.table(ref.Table); table.slots == ref.Slot+1 {
-		table.slots--
+// Created records the write that gave a row its slot. Call it before Put.
+// It says nothing of how often the row will change, so a bulk load is not heat.
+func (p *Planner) Created(now time.Duration, ref Ref) {
+	p.cover(ref)
+	if p.counting {
+		p.writes.restart(p.tick(now), ref)
+	}
+}
+
+// Written records any later change to a row. Call it before Put.
+func (p *Planner) Written(now time.Duration, ref Ref) {
+	p.cover(ref)
+	if p.counting {
+		p.writes.add(p.tick(now), ref, 1)
 	}
 }
 
@@ -44,9 +62,12 @@ func (p *Planner) NewQueue(policy Policy) Queue {
 	case TopK:
 		return newTopK(p)
 	default:
-		return newHottestFirst(p)
+		p.counting = true
+		return newScheduler(p)
 	}
 }
+
+func (p *Planner) tick(at time.Duration) tick { return tick(at / p.tickLength) }
 
 func (p *Planner) table(index uint32) *table {
 	for int(index) >= len(p.tables) {
@@ -55,9 +76,26 @@ func (p *Planner) table(index uint32) *table {
 	return &p.tables[index]
 }
 
+func (p *Planner) cover(ref Ref) {
+	table := p.table(ref.Table)
+	table.slots = max(table.slots, ref.Slot+1)
+}
+
 func (p *Planner) rows() (rows int) {
 	for i := range p.tables {
 		rows += int(p.tables[i].slots)
 	}
 	return rows
+}
+
+// within clamps x, and takes a NaN for low. Numbers from outside pass through
+// it, so that one bad value cannot spoil an average for good.
+func within(x, low, high float32) float32 {
+	if !(x > low) {
+		return low
+	}
+	if x > high {
+		return high
+	}
+	return x
 }

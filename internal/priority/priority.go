@@ -53,6 +53,9 @@ type Ref struct {
 // them small and dense, and may reuse one once it is popped or removed.
 type Ticket uint32
 
+// NoTicket stands for a row that is not waiting.
+const NoTicket = ^Ticket(0)
+
 // Item describes a change that a receiver lacks.
 type Item struct {
 	Ref
@@ -80,6 +83,7 @@ type Queue interface {
 	// Pop removes and returns the row to send next. bytesPerSecond is this
 	// queue's share of the link, or +Inf. Only TopK holds rows back.
 	Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool)
-	// Read reports sampled lookups of any row, waiting or not, since the last report.
-	Read(now time.Duration, ref Ref, count float32)
+	// Read reports the receiver's sampled lookups of a row since its last report.
+	// The ticket is the row's if it is waiting, and otherwise NoTicket.
+	Read(now time.Duration, ref Ref, ticket Ticket, count float32)
 }

@@ -61,9 +61,15 @@ func TestNoTicketIsLostOrInvented(t *testing.T) {
 				queue.Put(now, ticket, item)
 				waiting[ticket] = true
 			},
-			"read":   func(t *rapid.T) { queue.Read(now, refOf(tickets.Draw(t, "row")), amounts.Draw(t, "count")) },
-			"forget": func(t *rapid.T) { planner.Forget(refOf(tickets.Draw(t, "row"))) },
-			"weigh":  func(t *rapid.T) { planner.SetWeight(0, float64(amounts.Draw(t, "weight"))) },
+			"read": func(t *rapid.T) {
+				ticket := tickets.Draw(t, "row")
+				ref := refOf(ticket)
+				if !waiting[ticket] {
+					ticket = NoTicket
+				}
+				queue.Read(now, ref, ticket, amounts.Draw(t, "count"))
+			},
+			"weigh": func(t *rapid.T) { planner.SetWeight(0, float64(amounts.Draw(t, "weight"))) },
 			"remove": func(t *rapid.T) {
 				ticket := tickets.Draw(t, "ticket")
 				queue.Remove(ticket)

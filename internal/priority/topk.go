@@ -91,4 +91,4 @@ func (q *topK) release() {
 	}
 }
 
-func (q *topK) Read(time.Duration, Ref, float32) {}
+func (q *topK) Read(time.Duration, Ref, Ticket, float32) {}

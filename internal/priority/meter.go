@@ -1,0 +1,97 @@
+package priority
+
+import "math"
+
+// meter measures how often something happens to each row, in 4 bytes a row.
+//
+// A row's window reaches back over its last few events. That is hours for a
+// cold row, which needs all the history it can get, and under a minute for a
+// hot one, so a row that heats up or cools down is soon seen to.
+type meter struct {
+	tables  []paged[window]
+	start   tick
+	started bool
+}
+
+// window is | 12 bits: events, as a small float | 20 bits: when it opened |.
+// Zero is a window that opened with the meter and is still empty.
+//
+// The time wraps after 2,048 targets. A row that was silent for so long may
+// then pass for a busy one, and go early once.
+type window uint32
+
+const (
+	timeBits  = 20
+	timeShift = 2 // a window's time is in units of 1<<timeShift ticks
+	timeMask  = 1<<timeBits - 1
+
+	// The count is the low exponent bits and top mantissa bits of float32(1+events).
+	countShift = 15
+	countOfOne = 0x3f800000
+	mostEvents = 60000
+)
+
+var (
+	eventsInWindow = tune("K", 24)
+	shortestWindow = tick(tune("short", 0.1) * ticksInTarget)
+	longestWindow  = tick(tune("long", 12) * ticksInTarget)
+	surprise       = tune("surprise", 3)
+)
+
+func newWindow(opened tick, events float32) window {
+	count := (math.Float32bits(1+min(events, mostEvents)) - countOfOne + 1<<(countShift-1)) >> countShift
+	return window(count<<timeBits | uint32(opened>>timeShift)&timeMask)
+}
+
+func (m *meter) open(now tick, w window) (events float32, span tick) {
+	if w == 0 {
+		return 0, now - m.start
+	}
+	events = math.Float32frombits(uint32(w)>>timeBits<<countShift+countOfOne) - 1
+	return events, (now - tick(w&timeMask)<<timeShift) & (1<<(timeBits+timeShift) - 1)
+}
+
+func (m *meter) window(now tick, ref Ref) *window {
+	if !m.started {
+		m.started, m.start = true, now
+	}
+	for int(ref.Table) >= len(m.tables) {
+		m.tables = append(m.tables, paged[window]{})
+	}
+	return m.tables[ref.Table].at(ref.Slot)
+}
+
+// restart forgets a row's past.
+func (m *meter) restart(now tick, ref Ref) { *m.window(now, ref) = newWindow(now, 0) }
+
+// add records count events.
+func (m *meter) add(now tick, ref Ref, count float32) {
+	w := m.window(now, ref)
+	events, span := m.open(now, *w)
+	keep := min(span, longestWindow)
+	if count >= surprise && count > 8*(events+1)*float32(shortestWindow)/float32(span+1) {
+		keep = min(keep, shortestWindow/2) // far more than its past can explain: a trend
+	} else if events+count > eventsInWindow {
+		keep = min(keep, max(shortestWindow, tick(float32(span)*eventsInWindow/(events+count))))
+	}
+	opened := now - span
+	if keep < span {
+		opened = max(opened, (now-keep)>>timeShift<<timeShift)
+		events *= float32(now-opened) / float32(span)
+	}
+	*w = newWindow(opened, events+count)
+}
+
+// rate returns a row's events in a target.
+func (m *meter) rate(now tick, ref Ref) float32 {
+	if int(ref.Table) >= len(m.tables) {
+		return 0
+	}
+	events, span := m.open(now, m.tables[ref.Table].get(ref.Slot))
+	return events / max(span, shortestWindow/4).targets()
+}
+
+// history returns how many targets the window of a cold row covers.
+func (m *meter) history(now tick) float32 {
+	return min(max(now-m.start, shortestWindow/4), longestWindow).targets()
+}
