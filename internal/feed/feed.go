@@ -148,6 +148,9 @@ func (f *Feed) measure(c *change, from base) priority.Item {
 			item.Distance, _ = coding.Measure(c.table, c.old.Value, c.new.Value)
 		}
 	}
+	if c.new.Deleted() {
+		item.Distance = 0 // it would dwarf every step; a delete goes early because it is cheap
+	}
 	c.measured, c.measuredBase = item, from
 	return item
 }

@@ -62,7 +62,11 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 		return
 	}
 	change := change{Arrival: arrival, table: table.ID(), ref: refOf(table, slot), old: old, new: r}
-	p.planner.Written(arrival.Now, change.ref)
+	if old.Deleted() {
+		p.planner.Created(arrival.Now, change.ref)
+	} else {
+		p.planner.Written(arrival.Now, change.ref)
+	}
 	for _, feed := range p.feeds {
 		feed.record(&change)
 	}
@@ -119,7 +123,6 @@ func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row
 			feed.forget(ref)
 			delete(feed.ahead, ref)
 		}
-		p.planner.Forget(ref)
 		p.Rows.Horizon = max(p.Rows.Horizon, r.Version)
 		table.Remove(slot)
 	}

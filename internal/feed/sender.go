@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -104,7 +105,11 @@ func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, cou
 		return 0, false
 	}
 	for slot := range table.Scan(keys.Keys()) {
-		s.feed.queue.Read(now, refOf(table, slot), count)
+		ticket, waiting := s.feed.backlog.find(refOf(table, slot))
+		if !waiting {
+			ticket = priority.NoTicket
+		}
+		s.feed.queue.Read(now, refOf(table, slot), ticket, count)
 		return table.Row(slot).Key, true
 	}
 	return 0, false

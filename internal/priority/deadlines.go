@@ -1,64 +1,122 @@
 package priority
 
-// deadlines holds waiting rows by age, and says how much of the link the oldest need.
+import "math/bits"
+
+// deadlines holds waiting rows by age, and claims for the oldest the share of
+// the link that they need. It claims as little and as late as is safe, since
+// the rows that reach a deadline are those that hardly anyone reads.
 type deadlines struct {
-	wheel wheel
-	// bytes holds the size of the rows born in each of the last ages periods,
-	// and older the size of all before.
-	bytes  [ages]int64
-	older  int64
-	latest int64
+	wheel      // by period of birth
+	bound tick // zero if there is none
+
+	// bytes is the size of the rows in each of the wheel's periods, and older of all before.
+	bytes []int64
+	older int64
+
+	share   float32
+	planned tick
+	// credit is the bytes that the oldest rows are owed.
+	credit float32
 }
 
 const (
-	ageShift = 3 // rows born in one period of 1<<ageShift ticks count as equally old
-	ages     = 2 * ticksInTarget >> ageShift
+	// Rows born in one period of 1<<periodShift ticks count as equally old.
+	periodShift = 3
+	planEvery   = 4 // ticks
+
+	// The claim grows from nothing, when this share of the link would meet all
+	// deadlines, to everything, when all of it would. A burst is thus spread
+	// over the time that it has, and a link that slows down has a margin.
+	calmNeed = 1.0 / 3
+	// When the target is missed anyway, this share still goes by index, provided
+	// that the bound is safe. A little of the link keeps most reads fresh.
+	keptForHotRows = 1.0 / 8
 )
 
-func newDeadlines() deadlines { return deadlines{wheel: newWheel(ages), latest: longAgo} }
+func newDeadlines(bound tick) deadlines {
+	span := min(max(bound, ticksInTarget), 15*ticksInTarget)
+	periods := 1 << bits.Len64(uint64(span>>periodShift))
+	return deadlines{wheel: newWheel(periods, 0), bound: bound, bytes: make([]int64, periods), planned: longAgo}
+}
+
+// lastCall is the age by which a row must leave for a host that is refusing to
+// become ready: that takes a margin under the bound, and the proof takes time.
+func (d *deadlines) lastCall() tick { return d.bound * 94 / 100 }
+
+// deadline leaves the rest of the target for the way to the hosts.
+func (d *deadlines) deadline() tick {
+	const usual = ticksInTarget * 97 / 100
+	if d.bound == 0 {
+		return usual
+	}
+	return min(usual, d.lastCall())
+}
 
 func (d *deadlines) add(ticket Ticket, born tick, bytes uint32) {
-	d.wheel.add(ticket, int64(born>>ageShift))
+	period := int64(born >> periodShift)
+	for old := d.latest - d.size + 1; old <= min(d.latest, period-d.size); old++ {
+		d.older += d.bytes[d.list(old)]
+		d.bytes[d.list(old)] = 0
+	}
+	d.wheel.add(ticket, period)
 	d.resize(born, int64(bytes))
 }
 
-func (d *deadlines) remove(ticket Ticket, born tick, bytes uint32) {
-	if d.wheel.remove(ticket) {
+func (d *deadlines) remove(ticket Ticket, born tick, bytes uint32) bool {
+	held := d.wheel.remove(ticket)
+	if held {
 		d.resize(born, -int64(bytes))
 	}
+	return held
 }
 
 func (d *deadlines) resize(born tick, change int64) {
-	period := int64(born >> ageShift)
-	if period > d.latest {
-		for old := d.latest - ages + 1; old <= min(d.latest, period-ages); old++ {
-			d.older += d.bytes[old&(ages-1)]
-			d.bytes[old&(ages-1)] = 0
-		}
-		d.latest = period
-	}
-	if period <= d.latest-ages {
-		d.older += change
+	if period := int64(born >> periodShift); period > d.latest-d.size {
+		d.bytes[d.list(period)] += change
 	} else {
-		d.bytes[period&(ages-1)] += change
+		d.older += change
 	}
 }
 
-func (d *deadlines) oldest() (Ticket, bool) {
-	ticket, _, found := d.wheel.earliest()
-	return ticket, found
+// oldest must not be called when there are no rows.
+func (d *deadlines) oldest() Ticket {
+	ticket, _, _ := d.earliest()
+	return ticket
 }
 
-// need returns the lowest steady rate, in bytes a tick, that sends every row
-// before it is limit old. oldest is when the oldest row was born.
-func (d *deadlines) need(now, oldest, limit tick) (rate float32) {
+// claim reports whether the oldest row, born at oldest, should go next.
+func (d *deadlines) claim(now, oldest tick, bytesInTick float32) bool {
+	switch age := now - oldest; {
+	case age >= d.deadline() && age <= ticksInTarget:
+		d.share, d.planned = 1, longAgo
+	case now-d.planned < planEvery:
+	case age < d.deadline():
+		need := d.need(now, oldest, d.deadline()) / bytesInTick
+		d.share, d.planned = within((need-calmNeed)/(1-calmNeed), 0, 1), now
+	case d.bound == 0 || age < d.lastCall() && d.need(now, oldest, d.lastCall()) < (1-keptForHotRows)*bytesInTick:
+		d.share, d.planned = 1-keptForHotRows, now
+	default:
+		d.share, d.planned = 1, now
+	}
+	return d.share == 1 || d.credit > 0
+}
+
+// spend takes in the row that went, and whether it was claimed.
+func (d *deadlines) spend(claimed bool, bytes uint32) {
+	if claimed {
+		d.credit = max(0, d.credit) - (1-d.share)*float32(bytes)
+	} else {
+		d.credit += d.share * float32(bytes)
+	}
+}
+
+// need returns the lowest steady rate, in bytes a tick, that sends every row before it is limit old.
+func (d *deadlines) need(now, oldest, limit tick) float32 {
 	sum := d.older
-	if sum > 0 {
-		rate = float32(sum) / float32(max(1, oldest+limit-now))
-	}
-	for period := max(d.latest-ages+1, int64(oldest>>ageShift)); period <= d.latest; period++ {
-		sum += d.bytes[period&(ages-1)]
-		rate = max(rate, float32(sum)/float32(max(1, tick(period)<<ageShift+limit-now)))
+	rate := float32(sum) / float32(max(1, oldest+limit-now))
+	for period := max(d.latest-d.size+1, int64(oldest>>periodShift)); period <= d.latest; period++ {
+		sum += d.bytes[d.list(period)]
+		rate = max(rate, float32(sum)/float32(max(1, tick(period)<<periodShift+limit-now)))
 	}
 	return rate
 }

@@ -1,110 +1,111 @@
 package priority
 
-// forecast predicts how often a waiting row will be written and read.
+// rates is how often a row is written and read in a target. Both are positive.
+// Reads are on the scale of the receiver's sampling, which cancels in the price.
+type rates struct{ writes, reads float32 }
+
+// forecast predicts the rates of waiting rows.
 //
 // Most rows have been seen only a few times, so their own counts say little.
-// The forecast groups waiting rows into cohorts that look alike, in writes,
-// reads and size of step, and watches what then happens to each cohort. So it
-// assumes nothing of skew, nor that reads follow writes, nor that often-trained
-// rows move less: it finds out (Robbins's empirical Bayes).
+// The forecast puts rows that look alike, in writes, reads and size of step,
+// in one cohort, and watches what happens to that cohort next. So it does not
+// assume a skew, or that reads follow writes, or that often-trained rows move
+// less. It finds out, as in Robbins's empirical Bayes.
 type forecast struct {
-	cohorts [levels * levels * steps]cohort
+	writes *meter // the partition's
+	reads  meter  // this receiver's, on the clock of listened
+	// lastRead is when a report last came, and deaf the time before that without any.
+	lastRead, deaf tick
+
+	cohorts [levels * levels * stepClasses]cohort
 	updated tick
 }
 
-type cohortID uint16
-
 const (
-	levels   = 9
-	busy     = levels - 1 // a row at this level has events enough to speak for itself
-	steps    = 5
-	noCohort = ^cohortID(0)
+	updateEvery = ticksInTarget / 40
+	// cohortMemory is how many targets it takes for a cohort's past to fade.
+	cohortMemory = 1.5
+	// After so long without a report, the receiver is cut off or not serving.
+	// That says nothing of its rows, so their read rates stand still.
+	silence = ticksInTarget / 10
 )
 
-var (
-	levelOfCount = [...]uint8{0, 1, 2, 3, 4, 4, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7, 7, 7, 7, 7}
-	countOfLevel = [levels]float32{0, 1, 2, 3, 4.5, 7, 10.5, 16, 30}
+func newForecast(writes *meter) forecast { return forecast{writes: writes, updated: longAgo} }
 
-	forecastMemory = tune("memory", 1.5)
-	priorEvents    = tune("prior", 6)
-	parentEvents   = tune("parent", 30)
-	priorCount     = tune("alpha", 0.7)
-)
+// heard reports whether the receiver has ever reported a read.
+func (f *forecast) heard() bool { return f.reads.started }
 
-func level(count float32) cohortID {
-	if count+0.5 >= float32(len(levelOfCount)) {
-		return busy
+// listened is a clock that stops during silences.
+func (f *forecast) listened(now tick) tick { return min(now, f.lastRead+silence) - f.deaf }
+
+// read takes in lookups of a row. row is nil unless it is waiting.
+func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
+	if !f.heard() {
+		f.updated = longAgo
 	}
-	return cohortID(levelOfCount[int(count+0.5)])
+	f.deaf, f.lastRead = now-f.listened(now), now
+	f.reads.add(f.listened(now), ref, count)
+	if row != nil && row.cohort != noCohort {
+		f.cohorts[row.cohort].reads.events += count
+	}
 }
 
-type cohort struct {
-	members       int32
-	counted       tick    // when waited was last brought up to date
-	waited        float32 // targets that members spent here since the last update
-	writes, reads tally
+// written takes in a write to a row that was already waiting.
+func (f *forecast) written(row *waiting) {
+	if row.cohort != noCohort {
+		f.cohorts[row.cohort].writes.events++
+	}
 }
 
-// tally is the recent events of a cohort, and the time that its members were exposed to them.
-type tally struct {
-	events, exposure float32
-	rate             float32
+// forget drops the reads of whichever row had a slot before.
+func (f *forecast) forget(now tick, ref Ref) {
+	if f.heard() {
+		f.reads.restart(f.listened(now), ref)
+	}
 }
 
-func (c *cohort) change(now tick, members int32) {
-	c.waited += float32(c.members) * (now - c.counted).targets()
-	c.members += members
-	c.counted = now
+// rates returns a row's rates, and moves it to the cohort that it now belongs in.
+func (f *forecast) rates(now tick, row *waiting) rates {
+	listened := f.listened(now)
+	r := rates{writes: f.writes.rate(now, row.Ref), reads: f.reads.rate(listened, row.Ref)}
+	writeLevel, readLevel := level(r.writes*f.writes.history(now)), level(r.reads*f.reads.history(listened))
+	f.enrol(now, row, (writeLevel*levels+readLevel)*stepClasses+cohortID(row.step))
+	if writeLevel != busy {
+		r.writes = f.cohorts[row.cohort].writes.rate
+	}
+	if !f.heard() {
+		r.reads = r.writes
+	} else if readLevel != busy {
+		r.reads = f.cohorts[row.cohort].reads.rate
+	}
+	return r
 }
 
-// move takes a row from one cohort to another. Either may be noCohort.
-func (f *forecast) move(now tick, from, to cohortID) {
-	if from == to {
+func (f *forecast) enrol(now tick, row *waiting, id cohortID) {
+	if row.cohort == id {
 		return
 	}
-	if from != noCohort {
-		f.cohorts[from].change(now, -1)
+	if row.cohort != noCohort {
+		f.cohorts[row.cohort].change(now, -1)
 	}
-	if to != noCohort {
-		f.cohorts[to].change(now, +1)
+	if row.cohort = id; id != noCohort {
+		f.cohorts[id].change(now, +1)
 	}
 }
 
-// update works out each cohort's rates. A cohort with few events leans on
-// those that differ from it only in step, and they on their plain counts.
-func (f *forecast) update(now tick, writeHistory, readHistory float32, listening bool) {
-	keep := 1 / (1 + min(now-f.updated, ticksInTarget).targets()/forecastMemory)
+// update works out the cohorts' rates, if it is time to. It must come before
+// the first call of rates. keep is how much of the past still counts.
+func (f *forecast) update(now tick) (keep float32, updated bool) {
+	if now-f.updated < updateEvery {
+		return 1, false
+	}
+	keep = 1 / (1 + min(now-f.updated, ticksInTarget).targets()/cohortMemory)
 	f.updated = now
-	for first := 0; first < len(f.cohorts); first += steps {
-		family := f.cohorts[first : first+steps]
-		var writes, reads tally
-		for i := range family {
-			c := &family[i]
-			c.change(now, 0)
-			c.writes.exposure += c.waited
-			if listening {
-				c.reads.exposure += c.waited
-			}
-			c.waited = 0
-			c.writes.fade(keep, &writes)
-			c.reads.fade(keep, &reads)
-		}
-		writes.estimate((countOfLevel[first/steps/levels]+priorCount)/writeHistory, priorEvents)
-		reads.estimate((countOfLevel[first/steps%levels]+priorCount)/readHistory, priorEvents)
-		for i := range family {
-			family[i].writes.estimate(writes.rate, parentEvents)
-			family[i].reads.estimate(reads.rate, parentEvents)
-		}
+	listening := f.heard() && now-f.lastRead < silence
+	writeHistory, readHistory := f.writes.history(now), f.reads.history(f.listened(now))
+	for id := range levels * levels {
+		plain := rates{writes: countOfLevel[id/levels] / writeHistory, reads: countOfLevel[id%levels] / readHistory}
+		family(f.cohorts[id*stepClasses:][:stepClasses]).update(now, keep, listening, plain)
 	}
-}
-
-func (t *tally) fade(keep float32, sum *tally) {
-	t.events *= keep
-	t.exposure *= keep
-	sum.events += t.events
-	sum.exposure += t.exposure
-}
-
-func (t *tally) estimate(prior, priorEvents float32) {
-	t.rate = (t.events + priorEvents) / (t.exposure + priorEvents/prior)
+	return keep, true
 }

@@ -62,3 +62,6 @@ func (l *lists) splice(from, to int) {
 	head.previous = source.previous
 	*source = node{uint32(from) + 1, uint32(from) + 1}
 }
+
+// shrink frees memory. Every list must be empty.
+func (l *lists) shrink() { l.nodes.shrink() }

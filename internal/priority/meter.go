@@ -31,11 +31,13 @@ const (
 	mostEvents = 60000
 )
 
-var (
-	eventsInWindow = tune("K", 24)
-	shortestWindow = tick(tune("short", 0.1) * ticksInTarget)
-	longestWindow  = tick(tune("long", 12) * ticksInTarget)
-	surprise       = tune("surprise", 3)
+const (
+	eventsInWindow = 24
+	shortestWindow = ticksInTarget / 10
+	longestWindow  = ticksInTarget * 12
+	// A report of at least trendEvents, and trendFactor times what the row's past
+	// gives for the shortest window, is a trend: most of that past is dropped.
+	trendEvents, trendFactor = 3, 8
 )
 
 func newWindow(opened tick, events float32) window {
@@ -53,7 +55,7 @@ func (m *meter) open(now tick, w window) (events float32, span tick) {
 
 func (m *meter) window(now tick, ref Ref) *window {
 	if !m.started {
-		m.started, m.start = true, now
+		m.started, m.start = true, now-shortestWindow/4 // the first events took some time to gather
 	}
 	for int(ref.Table) >= len(m.tables) {
 		m.tables = append(m.tables, paged[window]{})
@@ -69,8 +71,8 @@ func (m *meter) add(now tick, ref Ref, count float32) {
 	w := m.window(now, ref)
 	events, span := m.open(now, *w)
 	keep := min(span, longestWindow)
-	if count >= surprise && count > 8*(events+1)*float32(shortestWindow)/float32(span+1) {
-		keep = min(keep, shortestWindow/2) // far more than its past can explain: a trend
+	if count >= trendEvents && count > trendFactor*(events+1)*shortestWindow/float32(span+1) {
+		keep = min(keep, shortestWindow/2)
 	} else if events+count > eventsInWindow {
 		keep = min(keep, max(shortestWindow, tick(float32(span)*eventsInWindow/(events+count))))
 	}

@@ -8,11 +8,12 @@ type oldestFirst struct {
 	tick  time.Duration
 	wheel wheel
 	born  paged[time.Duration]
+	count int
 }
 
 func newOldestFirst(target time.Duration) *oldestFirst {
 	const ticksInTarget, targetsInWheel = 64, 4
-	return &oldestFirst{tick: max(1, target/ticksInTarget), wheel: newWheel(ticksInTarget * targetsInWheel)}
+	return &oldestFirst{tick: max(1, target/ticksInTarget), wheel: newWheel(ticksInTarget*targetsInWheel, 0)}
 }
 
 func (q *oldestFirst) Put(_ time.Duration, ticket Ticket, item Item) {
@@ -21,15 +22,28 @@ func (q *oldestFirst) Put(_ time.Duration, ticket Ticket, item Item) {
 		return
 	}
 	*born = item.Born
-	q.wheel.remove(ticket)
+	if !q.wheel.remove(ticket) {
+		q.count++
+	}
 	q.wheel.add(ticket, int64(item.Born/q.tick))
 }
 
-func (q *oldestFirst) Remove(ticket Ticket) { q.wheel.remove(ticket) }
+func (q *oldestFirst) Remove(ticket Ticket) {
+	if !q.wheel.remove(ticket) {
+		return
+	}
+	if q.count--; q.count == 0 {
+		q.wheel.shrink()
+		q.born.shrink()
+	}
+}
 
 func (q *oldestFirst) Pop(time.Duration, float64) (Ticket, bool) {
 	ticket, _, found := q.wheel.earliest()
-	return ticket, found && q.wheel.remove(ticket)
+	if found {
+		q.Remove(ticket)
+	}
+	return ticket, found
 }
 
 func (q *oldestFirst) Read(time.Duration, Ref, Ticket, float32) {}

@@ -1,5 +1,7 @@
 package priority
 
+import "slices"
+
 const (
 	pageBits = 9
 	pageSize = 1 << pageBits
@@ -31,4 +33,14 @@ func (a *paged[T]) get(i uint32) (element T) {
 		element = a.pages[i>>pageBits][i%pageSize]
 	}
 	return element
+}
+
+// keptPages is enough for the heads of any lists, and for a feed that keeps up.
+const keptPages = 16
+
+// shrink gives back what a long backlog needed. Later elements become zero.
+func (a *paged[T]) shrink() {
+	if len(a.pages) > keptPages {
+		a.pages = slices.Clone(a.pages[:keptPages])
+	}
 }

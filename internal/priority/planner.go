@@ -37,7 +37,7 @@ func (p *Planner) SetWeight(table uint32, weight float64) {
 	p.table(table).weight = within(float32(weight), 1e-6, 1e6)
 }
 
-// Created records the write that gave a row its slot. Call it before Put.
+// Created records a write to a row that did not exist. Call it before Put.
 // It says nothing of how often the row will change, so a bulk load is not heat.
 func (p *Planner) Created(now time.Duration, ref Ref) {
 	p.cover(ref)

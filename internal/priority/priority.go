@@ -3,6 +3,17 @@
 // It decides order and nothing else. A bad choice costs freshness, and in the
 // end readiness, but never a right answer: no promise depends on this package.
 //
+// The default policy gives each waiting row an index: what sending it is worth,
+// for each byte (index.go). The rates in it are counted for each row (meter.go)
+// and sharpened by watching similar rows (forecast.go). A row's turn comes when
+// its index reaches a price, which is steered to fill the link (price.go). So a
+// turn is known when the row is written, and a timing wheel replaces sorting.
+// Old rows override that order when they must (deadlines.go), and a receiver
+// that is past the bound gets an order of its own (recovery.go).
+//
+// Every call takes bounded time, whatever the backlog. A row costs 4 bytes, 4
+// more in each queue that hears of reads, and 36 while it waits in one.
+//
 // It has no clock and no randomness, and is not safe for concurrent use. The
 // caller holds one lock over a Planner and all of its queues.
 package priority

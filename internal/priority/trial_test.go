@@ -3,6 +3,8 @@ package priority
 import (
 	"math"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/frontier"
 )
 
 // trial feeds one partition through a real Queue, on a fake clock.
@@ -33,21 +35,14 @@ const (
 	payload       = 0.945 // of the budget
 	popsInSecond  = 5
 	reportSeconds = 15
+	proofLag      = 10 * time.Second // what marks and pings add to the age that a host can prove
 )
 
-func newTrial(w workload, policy Policy, bound time.Duration, rows int, seed uint64) *trial {
+func newTrial(w workload, policy Policy, rows int, seed uint64) *trial {
 	t := &trial{population: newPopulation(w, rows, seed), planner: NewPlanner(target, bound), rows: make([]lack, rows)}
 	t.queue = t.planner.NewQueue(policy)
-	if s, ok := t.queue.(*scheduler); ok {
-		s.oracle = func(ref Ref) (float32, float32) {
-			return float32(600 * min(t.write[ref.Slot], 1)), float32(600 * t.read[ref.Slot])
-		}
-	}
 	if w.takeoverAt > 0 {
 		t.leader = t.planner.NewQueue(policy)
-		if s, ok := t.leader.(*scheduler); ok {
-			s.oracle = t.queue.(*scheduler).oracle
-		}
 	}
 	for slot := range t.rows {
 		t.planner.Created(0, Ref{Slot: uint32(slot)})
@@ -198,20 +193,24 @@ func (t *trial) empty() {
 // recover runs for so many minutes. It returns after how many of them the receiver
 // was within the bound for good, and how often it fell out again before that.
 func (t *trial) recover(minutes int) (readyAfter float64, flaps int) {
-	ready := false
+	gate, ready := frontier.Gate{Bound: bound}, false
 	for start := t.second; t.second < start+60*minutes; {
 		t.advance(ready, false)
-		was := ready
-		ready = true
-		for slot := 0; ready && slot < len(t.rows); slot++ {
-			ready = !t.rows[slot].waiting || t.now()+time.Second-t.rows[slot].born < bound
+		oldest := t.now()
+		for slot := range t.rows {
+			if t.rows[slot].waiting {
+				oldest = min(oldest, t.rows[slot].born)
+			}
 		}
-		if !ready {
+		age := t.now() - oldest + proofLag
+		if !gate.Admits(age) {
 			readyAfter = float64(t.second-start) / 60
+			if ready {
+				flaps++
+			}
 		}
-		if was && !ready {
-			flaps++
-		}
+		gate.Observe(age)
+		ready = gate.Admits(age)
 	}
 	return readyAfter, flaps
 }

@@ -13,9 +13,13 @@ type wheel struct {
 
 const longAgo = -1 << 60
 
-func newWheel(size int) wheel {
-	return wheel{lists: newLists(size + 1), size: int64(size), latest: longAgo, cursor: longAgo}
+// newWheel returns a wheel with some spare lists, which it leaves alone.
+func newWheel(size, spare int) wheel {
+	return wheel{lists: newLists(size + 1 + spare), size: int64(size), latest: longAgo, cursor: longAgo}
 }
+
+// spare returns the number of the first spare list.
+func (w *wheel) spare() int { return int(w.size) + 1 }
 
 func (w *wheel) list(tick int64) int { return int(tick & (w.size - 1)) }
 

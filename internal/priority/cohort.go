@@ -1,0 +1,82 @@
+package priority
+
+// cohortID is made of a level of writes, a level of reads and a class of step.
+type cohortID uint16
+
+const (
+	levels      = 9
+	stepClasses = 5
+	// busy is the level of a row that has events enough to speak for itself.
+	busy     = levels - 1
+	noCohort = ^cohortID(0)
+)
+
+var (
+	levelOfCount = [...]uint8{0, 1, 2, 3, 4, 4, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7, 7, 7, 7, 7}
+	// countOfLevel is a first guess: a little more than was seen, so that it is never zero.
+	countOfLevel = [levels]float32{0.7, 1.7, 2.7, 3.7, 5.2, 7.7, 11, 17, 30}
+)
+
+// level sorts a row by its events in all the history that its meter has.
+func level(count float32) cohortID {
+	if count+0.5 >= float32(len(levelOfCount)) {
+		return busy
+	}
+	return cohortID(levelOfCount[int(count+0.5)])
+}
+
+// cohort is the waiting rows that look alike, and what has happened to such rows lately.
+type cohort struct {
+	members int32
+	// waited is the targets that members have spent here since the last update, up to counted.
+	waited        float32
+	counted       tick
+	writes, reads evidence
+}
+
+func (c *cohort) change(now tick, members int32) {
+	c.waited += float32(c.members) * (now - c.counted).targets()
+	c.members += members
+	c.counted = now
+}
+
+// evidence is some events, the time in which they could have happened, and the rate drawn from that.
+type evidence struct{ events, exposure, rate float32 }
+
+func (e *evidence) fade(keep float32, sum *evidence) {
+	e.events *= keep
+	e.exposure *= keep
+	sum.events += e.events
+	sum.exposure += e.exposure
+}
+
+// estimate leans on a prior rate as if that had been seen in so many events.
+func (e *evidence) estimate(prior, events float32) {
+	e.rate = (e.events + events) / (e.exposure + events/prior)
+}
+
+// family is the cohorts that differ only in step.
+type family []cohort
+
+// update has a cohort with few events lean on its family, and the family on its plain counts.
+func (f family) update(now tick, keep float32, listening bool, plain rates) {
+	const trustInPlain, trustInFamily = 6, 30
+	var writes, reads evidence
+	for i := range f {
+		c := &f[i]
+		c.change(now, 0)
+		c.writes.exposure += c.waited
+		if listening {
+			c.reads.exposure += c.waited
+		}
+		c.waited = 0
+		c.writes.fade(keep, &writes)
+		c.reads.fade(keep, &reads)
+	}
+	writes.estimate(plain.writes, trustInPlain)
+	reads.estimate(plain.reads, trustInPlain)
+	for i := range f {
+		f[i].writes.estimate(writes.rate, trustInFamily)
+		f[i].reads.estimate(reads.rate, trustInFamily)
+	}
+}

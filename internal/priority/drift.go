@@ -1,0 +1,103 @@
+package priority
+
+import "math"
+
+// driftWorth trades the two things that a reader suffers: halving served error
+// is worth as much as cutting staleness by driftWorth/2, both as shares of what
+// an even-handed order gives. See journal/priority-index.md for the curve.
+const driftWorth = 0.42
+
+// newRowHeadStart, in targets, sends a new row at once though nobody has read
+// it yet. It is finite, so that a flood of new rows does not shut out hot ones.
+const newRowHeadStart = 8
+
+// measure is what a row's drift is counted in.
+type measure uint8
+
+const (
+	byDistance   measure = iota
+	byImportance         // the trainer's own, once it has given any
+	absent               // the receiver lacks the row altogether
+	measures
+)
+
+// move takes in a write.
+func (row *waiting) move(item Item) {
+	const most = 1e12
+	switch {
+	case item.New:
+		row.measure, row.drift = absent, 0
+	case item.Importance > 0:
+		if row.measure != byImportance {
+			row.measure, row.drift = byImportance, 0
+		}
+		row.drift += within(item.Importance, 0, most)
+	case row.measure != byDistance:
+	case item.HasBase:
+		row.drift = within(item.Distance, 0, most)
+	default:
+		row.drift += within(item.Distance, 0, most) // the squares of independent steps add up
+	}
+}
+
+// norm is what is usual for one table and measure. Drift is only ever compared
+// with it, so neither the size of a table's weights nor a trainer's units matter.
+type norm struct {
+	// logStep is the mean log2 of a first write's drift.
+	logStep float32
+	steps   float32
+	// drift over time is how fast the row behind an average read drifts.
+	drift, time float32
+}
+
+type norms [][measures]norm // by table
+
+func (n *norms) of(row *waiting) *norm {
+	for int(row.Table) >= len(*n) {
+		*n = append(*n, [measures]norm{})
+	}
+	return &(*n)[row.Table][row.measure]
+}
+
+func (n norms) fade(keep float32) {
+	for table := range n {
+		for measure := range n[table] {
+			n[table][measure].drift *= keep
+			n[table][measure].time *= keep
+		}
+	}
+}
+
+// observe takes in a row as it is sent. Its drift built up since it was last
+// sent: a wait for the first write, and then its age.
+func (n *norm) observe(drift, age float32, r rates) {
+	if drift > 0 {
+		n.drift += r.reads * drift
+		n.time += r.reads * (1/r.writes + age)
+	}
+}
+
+// headStart returns the staleness, in targets, that a row's drift is as bad as.
+func (n *norm) headStart(row *waiting) float32 {
+	switch {
+	case row.measure == absent:
+		return newRowHeadStart
+	case n.drift > 0:
+		return driftWorth * row.drift / n.drift * n.time
+	}
+	return 0
+}
+
+// stepClass says how a first write compares with the usual, from 0 to stepClasses-1.
+func (n *norm) stepClass(drift float32) uint8 {
+	const usual, octavesInClass, remembered = stepClasses / 2, 1.4, 1024
+	if drift == 0 {
+		return usual
+	}
+	n.steps = min(n.steps+1, remembered)
+	n.logStep += (log2(drift) - n.logStep) / n.steps
+	return uint8(within(usual+(log2(drift)-n.logStep)/octavesInClass, 0, stepClasses-1))
+}
+
+// log2 is exact at powers of two, and linear between them.
+func log2(x float32) float32 { return float32(math.Float32bits(x))/(1<<23) - 127 }
