@@ -59,9 +59,10 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 		return nil, fmt.Errorf("data folder %s: %w", folder, err)
 	}
 	c := &Cache{folder: folder, self: self, target: target, log: log, lock: lock, files: make([]*file, self.Partitions)}
-	if err := c.sign(); errors.Is(err, disk.ErrForeign) {
+	if err = c.sign(); errors.Is(err, disk.ErrForeign) {
 		return nil, errors.Join(err, lock.Close())
-	} else if err != nil {
+	}
+	if err := errors.Join(err, disk.RemoveUnfinished(folder)); err != nil {
 		log.Warn("cannot write to the data folder; going on without it", "error", err)
 	}
 	return c, nil

@@ -78,6 +78,9 @@ func TestACrashAtEveryWriteKeepsWhatWasSaved(t *testing.T) {
 			if got := restarted.version(t); got != saved && got != saved+1 || restarted.Totals().Discarded > 0 {
 				t.Fatalf("version %d was saved, and %d came back with %+v", saved, got, restarted.Totals())
 			}
+			if names, _ := restarted.folder.List(); len(names) > 2 {
+				t.Fatalf("the folder holds %v", names)
+			}
 		}
 		return nil
 	}
@@ -167,5 +170,17 @@ func TestWhenAPartitionIsDue(t *testing.T) {
 				s.attempted(m.at)
 			}
 		}
+	}
+}
+
+// A tombstone goes only below a saved frontier, which may pass it after the last change.
+func TestAFrontierIsSavedForATombstonesSake(t *testing.T) {
+	folder := disk.NewMemory()
+	n := start(t, folder, owner)
+	n.copy.Commit(0, 1, []replica.Write{{Table: items, Key: 1}})
+	n.SaveAll()
+	restarted := start(t, folder.Clone(), owner)
+	if first, second := restarted.SaveNext(3*target), restarted.SaveNext(9*target); !first || second {
+		t.Fatalf("want one save and no more, got %v and %v", first, second)
 	}
 }

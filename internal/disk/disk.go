@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"strings"
 )
 
 // FS is one flat folder. It is safe for concurrent use.
@@ -65,4 +66,15 @@ func Replace(folder FS, name string, write func(io.Writer) error) error {
 		return err
 	}
 	return folder.SyncFolder()
+}
+
+// RemoveUnfinished frees the space of each Replace that a crash cut short. None may be running.
+func RemoveUnfinished(folder FS) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if strings.HasSuffix(name, unfinished) {
+			err = errors.Join(err, folder.Remove(name))
+		}
+	}
+	return err
 }

@@ -42,8 +42,12 @@ func (c *Copy) Saved(frontier row.Version) {
 func (c *Copy) Unsaved() (changed, held int64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	_, _, held = c.partition.Rows.Size()
-	return c.partition.Changed - c.saved, held
+	_, tombstones, held := c.partition.Rows.Size()
+	changed = c.partition.Changed - c.saved
+	if tombstones > 0 && c.partition.Rows.Frontier > c.durable {
+		changed = max(changed, 1) // a tombstone may be waiting for the frontier alone to be saved
+	}
+	return changed, held
 }
 
 // Load replaces the contents with a snapshot, if all of it can be read.
