@@ -65,3 +65,16 @@ func BenchmarkFill(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkScan reads every row in key order, as a checkpoint does.
+func BenchmarkScan(b *testing.B) {
+	const rows = 2_000_000
+	table, value := filled(rows), make([]byte, benchTable.Width())
+	defer table.Close()
+	for b.Loop() {
+		for slot := range table.Scan(0, math.MaxUint64) {
+			copy(value, table.Row(slot).Value)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rows), "ns/row")
+}

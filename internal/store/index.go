@@ -14,6 +14,8 @@ const (
 	// maxDepth bounds the directory, which a cluster of chosen keys would
 	// otherwise double without end. At this depth segments just grow.
 	maxDepth = 19
+	// scanAhead is how many entries ahead a scan asks for records.
+	scanAhead = 8
 )
 
 // index maps keys to slots, in key order. It is extendible hashing with the
@@ -160,6 +162,9 @@ func (x *index) scanSegment(first, last row.Key, yield func(Slot) bool) (next ro
 		}
 		if e.prefix() > prefixOf(last) {
 			return 0, false
+		}
+		if ahead := s.entries[min(position+scanAhead, len(s.entries)-1)]; ahead != vacant && ahead.prefix() <= prefixOf(last) {
+			x.records.prefetch(uint32(ahead.slot()))
 		}
 		key := x.key(e.slot())
 		if key > last || !yield(e.slot()) {

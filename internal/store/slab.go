@@ -18,6 +18,10 @@ const (
 	noRecord = math.MaxUint32
 	// linkBytes is the room that a free record needs to name the next.
 	linkBytes = 4
+	cacheLine = 64
+	// prefetchBytes is how much of a record is worth asking for. Beyond it
+	// the processor sees the pattern and fetches ahead by itself.
+	prefetchBytes = 5 * cacheLine
 )
 
 // Slab hands out records of one width, numbered densely from zero. A record
@@ -82,6 +86,15 @@ func (s *Slab) record(number uint32) []byte {
 	chunk := bits.Len32(number)
 	offset := (int(number) - 1<<chunk>>1) * s.stride
 	return s.chunks[chunk][offset : offset+s.stride]
+}
+
+func (s *Slab) prefetch(number uint32) {
+	record := s.record(number)
+	end := min(len(record), prefetchBytes)
+	for offset := 0; offset < end; offset += cacheLine {
+		prefetch(&record[offset])
+	}
+	prefetch(&record[end-1])
 }
 
 func (s *Slab) reserve(size int) []byte {

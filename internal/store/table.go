@@ -21,10 +21,6 @@ import (
 const (
 	versionOffset = 8
 	valueOffset   = 16
-	cacheLine     = 64
-	// prefetchBytes is how much of a record is worth asking for. Beyond it
-	// the processor sees the pattern and fetches ahead by itself.
-	prefetchBytes = 5 * cacheLine
 )
 
 // Slot is where a row lives. Slots are dense from zero, so they can index
@@ -84,12 +80,7 @@ func (t *Table) Prefetch(keys []row.Key) {
 	}
 	for _, key := range keys {
 		if slot, ok := t.index.guess(key); ok {
-			record := t.records.At(uint32(slot))
-			end := min(len(record), prefetchBytes)
-			for offset := 0; offset < end; offset += cacheLine {
-				prefetch(&record[offset])
-			}
-			prefetch(&record[end-1])
+			t.records.prefetch(uint32(slot))
 		}
 	}
 }
