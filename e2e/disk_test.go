@@ -1,0 +1,187 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+// bulkRows of items, beside the trainer's usual rows, make a refill too large to hide on a link.
+const bulkRows, bulkBytes = 8000, bulkRows * 256
+
+// damage spoils the data folder of a stopped node. The backup is an older copy of it.
+type damage func(folder, backup string) error
+
+// eachFile rewrites every file, the identity and the list of relays too.
+func eachFile(spoil func([]byte) []byte) damage {
+	return func(folder, _ string) error {
+		files, err := os.ReadDir(folder)
+		for _, file := range files {
+			path := filepath.Join(folder, file.Name())
+			data, readErr := os.ReadFile(path)
+			err = errors.Join(err, readErr, os.WriteFile(path, spoil(data), 0o600))
+		}
+		return err
+	}
+}
+
+func flipABit(data []byte) []byte {
+	data[len(data)/2] ^= 0x10
+	return data
+}
+
+func restore(folder, backup string) error {
+	return errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup)))
+}
+
+func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 2
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	ranker := newRanker(c.reader("europe"), trainer)
+	relays, host := c.Relays["europe"], c.Hosts[0]
+	c.publishBulk(trainer)
+	backups := map[*local.Process]string{host: t.TempDir(), relays[0]: t.TempDir()}
+	for node, backup := range backups {
+		c.must(errors.Join(node.Stop(), os.CopyFS(backup, os.DirFS(node.Data)), node.Start()))
+		c.awaitReadyz(node)
+	}
+	c.publishBulk(trainer)
+	defer c.inBackground(func() error { return ranker.step(c.ctx) })() // the other host must answer throughout
+
+	witness := newRanker(nil, trainer)
+	for _, fault := range []struct {
+		name     string
+		victims  []*local.Process
+		damage   damage
+		detected bool
+	}{
+		{"flipped bits", []*local.Process{host, relays[0]}, eachFile(flipABit), true},
+		{"short files", []*local.Process{host, relays[1]}, eachFile(func(data []byte) []byte { return data[:len(data)/2] }), true},
+		{"old folders", []*local.Process{host, relays[0]}, restore, false},
+		{"no folders", []*local.Process{host, relays[1]}, func(folder, _ string) error { return os.RemoveAll(folder) }, false},
+		{"flipped bits on both relays", []*local.Process{host, relays[0], relays[1]}, eachFile(flipABit), true},
+	} {
+		t.Log(fault.name)
+		c.awaitAnswers(witness, host)
+		crossed, published := c.crossed(), trainer.bytes
+		for _, victim := range fault.victims {
+			c.must(errors.Join(victim.Stop(), fault.damage(victim.Data, backups[victim])))
+		}
+		c.must(trainer.step(c.ctx))
+		for _, victim := range fault.victims {
+			c.must(victim.Start())
+		}
+		c.must(trainer.step(c.ctx))
+		c.awaitAnswers(witness, host)
+		for _, victim := range fault.victims {
+			c.awaitReadyz(victim)
+			if discarded := c.metric(victim, "freshet_checkpoint_discarded_total"); (discarded > 0) != fault.detected {
+				t.Errorf("%s discarded %v files", victim.Name, discarded)
+			}
+		}
+		c.awaitEqual(trainer)
+		if extra := c.crossed() - crossed - float64(trainer.bytes-published); extra > bulkBytes/4 {
+			t.Errorf("%.0f more bytes crossed into the region than were published", extra)
+		}
+		c.expectNothingToMend()
+	}
+}
+
+// publishBulk changes every bulk row, and waits for the hosts to have them.
+func (c cluster) publishBulk(t *trainer) {
+	batch := client.Batch{Table: "items"}
+	for number := range bulkRows {
+		name := rowName{"items", idOf(rowsInTable + number)}
+		delete(t.weights, name) // a fresh value, which no coding can shrink much
+		batch.IDs, batch.Values = append(batch.IDs, name.id), client.Encode(batch.Values, client.FP16, t.nudge(name, 128))
+	}
+	c.must(t.publish(c.ctx, batch))
+	c.awaitEqual(t)
+}
+
+// awaitAnswers asks one host for every item until it answers. The witness
+// holds that first answer to the promises, and to what the host said before.
+func (c cluster) awaitAnswers(witness *ranker, process *local.Process) {
+	c.t.Helper()
+	ids := make([]uint64, rowsInTable+bulkRows)
+	for number := range ids {
+		ids[number] = idOf(number)
+	}
+	c.await(func() error {
+		host, err := client.DialHost(c.ctx, process.Address)
+		if err != nil {
+			return err
+		}
+		defer host.Close()
+		rows, err := host.Lookup(c.ctx, "items", ids)
+		if err == nil {
+			c.must(witness.check(rows))
+		}
+		return err
+	})
+}
+
+// expectNothingToMend has every copy compared with the origin's, the relays' too.
+func (c cluster) expectNothingToMend() {
+	c.t.Helper()
+	c.must(c.AwaitReady(c.ctx))
+	verdict, err := client.Verify(c.ctx, local.Addresses(c.Origins))
+	c.must(err)
+	for _, audit := range verdict.Audits {
+		if !audit.Complete || audit.RelayRowsMended+audit.HostRowsMended > 0 {
+			c.t.Errorf("an audit is incomplete, or found wrong rows: %v", audit)
+		}
+	}
+}
+
+func get(process *local.Process, path string) (string, error) {
+	response, err := http.Get("http://" + process.Address + path)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s of %s: %s", path, process.Name, body)
+	}
+	return string(body), err
+}
+
+func (c cluster) awaitReadyz(process *local.Process) {
+	c.t.Helper()
+	c.await(func() error {
+		_, err := get(process, "/readyz")
+		return err
+	})
+}
+
+// metric returns the value of a series, which must exist.
+func (c cluster) metric(process *local.Process, series string) float64 {
+	c.t.Helper()
+	text, err := get(process, "/metrics")
+	c.must(err)
+	_, text, _ = strings.Cut(text, "\n"+series+" ")
+	text, _, _ = strings.Cut(text, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	c.must(err)
+	return value
+}
+
+// crossed returns the bytes that the origin has sent to the region.
+func (c cluster) crossed() (bytes float64) {
+	for _, origin := range c.Origins {
+		bytes += c.metric(origin, `freshet_link_sent_bytes_total{to="europe"}`)
+	}
+	return bytes
+}
