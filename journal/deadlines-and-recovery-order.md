@@ -1,6 +1,6 @@
 # Deadlines, and the order of a recovery
 
-Measured as in [priority-index.md](priority-index.md); the losing options are in commit HASH.
+Measured as in [priority-index.md](priority-index.md); the losing options are in commit 4105d24.
 
 ## How much of the link the oldest rows get
 

@@ -7,7 +7,7 @@ and has a few bytes for each row.
 **How it was measured.** `BenchmarkFreshness` in `internal/priority` drives the real queue on a fake
 clock: one partition of 85,000 rows, 94.5% of the budget as payload, a fitted cost for each delta,
 minutes 30 to 60 after a loaded start, one seed. Figures are mean staleness in seconds / served error
-in parts per million. The losing options are all in commit HASH, behind `TRIAL_` environment variables.
+in parts per million. The losing options are all in commit 4105d24, behind `TRIAL_` environment variables.
 
 ## The index
 
