@@ -97,22 +97,29 @@ func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) e
 	return nil
 }
 
-// HandleRead passes on the receiver's lookups of the row in a range of keys.
-// It returns that row's key.
-func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, count float32) (row.Key, bool) {
+// HandleRead passes on the receiver's lookups of the row in a range of keys,
+// and returns that row's key.
+//
+// Now and then a range holds several rows. All get the credit: sending a cold
+// row early costs next to nothing, while a hot one that seems unread costs much.
+func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, count float32) (key row.Key, known bool) {
+	const mostRows = 4
 	table := s.feed.partition.Rows.Existing(id)
 	if table == nil || id.Dense() {
 		return 0, false
 	}
+	rows := 0
 	for slot := range table.Scan(keys.Keys()) {
 		ticket, waiting := s.feed.backlog.find(refOf(table, slot))
 		if !waiting {
 			ticket = priority.NoTicket
 		}
 		s.feed.queue.Read(now, refOf(table, slot), ticket, count)
-		return table.Row(slot).Key, true
+		if key, rows = table.Row(slot).Key, rows+1; rows == mostRows {
+			break
+		}
 	}
-	return 0, false
+	return key, rows > 0
 }
 
 // Next appends what should be sent next, apart from dense layers and Progress.
