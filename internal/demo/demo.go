@@ -17,11 +17,11 @@ import (
 	"github.com/larkfeed/freshet/internal/local"
 )
 
-// regions differ only in their budgets, all of which are below the trainer's 3.8 Mbit/s.
+// regions differ only in their budgets. The trainer's 4 Mbit/s outrun each, even when coded.
 var regions = []struct {
 	name   string
 	budget config.Rate
-}{{"america", 2e6}, {"asia", 1.2e6}, {"europe", 800e3}}
+}{{"america", 1.2e6}, {"asia", 800e3}, {"europe", 500e3}}
 
 const (
 	// loadBudget is in force for the first load only, so that it takes no time.

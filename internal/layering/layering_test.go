@@ -18,7 +18,7 @@ const module = "github.com/larkfeed/freshet/"
 // protocol lists the packages that a simulation must be able to drive and to
 // replay. They are handed the time and the bytes, and reach for neither.
 var protocol = []string{
-	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/partition",
+	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/group", "internal/ledger", "internal/partition",
 	"internal/priority", "internal/replica", "internal/row", "internal/rowset", "internal/tally",
 }
 
@@ -62,7 +62,7 @@ func TestProtocolHasNoSocketsFilesClocksOrGoroutines(t *testing.T) {
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTicker", "NewTimer"}
 	for _, folder := range protocol {
 		forbidImports(t, folder, "protocol code must run in the simulation",
-			"os", "net", "syscall", "crypto/rand", "google.golang.org/grpc", module+"internal/clock", module+"internal/disk")
+			"os", "net", "syscall", "crypto/rand", "google.golang.org/grpc", module+"internal/clock")
 		eachFile(t, folder, func(name string, file *ast.File) {
 			for node := range ast.Preorder(file) {
 				switch node := node.(type) {

@@ -14,6 +14,7 @@ type gauges map[string]*gauge
 type gauge struct {
 	sent, overdue trend
 	overduePeak   uint64
+	budget        float64
 }
 
 // observeSender describes an origin node or a relay as a sender to other sites.
@@ -43,6 +44,9 @@ func (n Node) observeSender(now time.Duration, state replica.Status, links gauge
 }
 
 func (g *gauge) observe(now time.Duration, usage link.Usage, feeds []replica.FeedStatus) *report.Link {
+	if usage.Budget != g.budget { // what was sent under another budget says nothing of this one's use
+		g.budget, g.sent = usage.Budget, trend{}
+	}
 	part := &report.Link{To: usage.Site, BudgetBitsPerSecond: usage.Budget}
 	for _, feed := range feeds {
 		switch {
