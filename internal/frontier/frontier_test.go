@@ -78,7 +78,9 @@ func TestFloorsFindTheLowest(t *testing.T) {
 
 func TestAnAnchoredMarkIsNeverYoungerThanTheTruth(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		draw := func(name string) time.Duration { return time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, name)) }
+		draw := func(name string) time.Duration {
+			return time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, name))
+		}
 		marked, sent := draw("marked"), draw("ping sent")
 		arrived, offset := sent+draw("delay"), draw("offset")
 		slow := func(truth time.Duration) time.Duration { return offset + truth - truth/(2*driftParts) }
