@@ -2,10 +2,9 @@ package priority
 
 import "math"
 
-// driftWorth trades the two things that a reader suffers: halving served error
-// is worth as much as cutting staleness by driftWorth/2, both as shares of what
-// an even-handed order gives. See journal/priority-index.md for the curve.
-const driftWorth = 0.42
+// driftWorth trades the two things that a reader suffers: 1% less served error
+// is worth 0.7% more staleness. See journal/priority-index.md for the curve.
+const driftWorth = 0.7
 
 // newRowHeadStart, in targets, sends a new row at once though nobody has read
 // it yet. It is finite, so that a flood of new rows does not shut out hot ones.
@@ -46,8 +45,8 @@ type norm struct {
 	// logStep is the mean log2 of a first write's drift.
 	logStep float32
 	steps   float32
-	// drift over time is how fast the row behind an average read drifts.
-	drift, time float32
+	// staleness and drift are sums over recent reads. Their ratio is the rate of exchange.
+	staleness, drift float32
 }
 
 type norms [][measures]norm // by table
@@ -63,17 +62,16 @@ func (n norms) fade(keep float32) {
 	for table := range n {
 		for measure := range n[table] {
 			n[table][measure].drift *= keep
-			n[table][measure].time *= keep
+			n[table][measure].staleness *= keep
 		}
 	}
 }
 
-// observe takes in a row as it is sent. Its drift built up since it was last
-// sent: a wait for the first write, and then its age.
+// observe takes in a row as it is sent, and what its readers suffered while it waited.
 func (n *norm) observe(drift, age float32, r rates) {
 	if drift > 0 {
-		n.drift += r.reads * drift
-		n.time += r.reads * (1/r.writes + age)
+		n.staleness += r.reads * age * age / 2
+		n.drift += r.reads * drift * (age - driftDelay(age, 1/r.writes))
 	}
 }
 
@@ -83,7 +81,7 @@ func (n *norm) headStart(row *waiting) float32 {
 	case row.measure == absent:
 		return newRowHeadStart
 	case n.drift > 0:
-		return driftWorth * row.drift / n.drift * n.time
+		return driftWorth * row.drift / n.drift * n.staleness
 	}
 	return 0
 }

@@ -10,8 +10,7 @@ import "math"
 //
 //	index(a) = r · (a·(a/2 + 1/w) + h·(1/w + b)) · weight / bytes
 //
-// b is how long after the row's birth its drift arose, on average. It is not
-// recorded but expected: none for a row written once, a/2 for one written often.
+// where b is its driftDelay.
 type index struct {
 	scale float32 // r · weight / bytes
 	gap   float32 // 1/w
@@ -20,8 +19,12 @@ type index struct {
 
 func newIndex(r rates, weightPerByte, age, headStart float32) index {
 	gap := 1 / r.writes
-	return index{scale: r.reads * weightPerByte, gap: gap, drift: headStart * (gap + age/2*age/(age+gap))}
+	return index{scale: r.reads * weightPerByte, gap: gap, drift: headStart * (gap + driftDelay(age, gap))}
 }
+
+// driftDelay is how long after a row's birth its drift arose, on average. It is
+// not recorded but expected: none for a row written once, half its age for one written often.
+func driftDelay(age, gap float32) float32 { return age / 2 * age / (age + gap) }
 
 // at returns the index at an age, leaving drift out.
 func (x index) at(age float32) float32 { return x.scale * age * (age/2 + x.gap) }

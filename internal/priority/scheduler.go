@@ -168,7 +168,7 @@ func (q *scheduler) choose(bytesInTick float32) Ticket {
 	}
 	row := q.row(ticket)
 	q.deadlines.spend(due, row.bytes)
-	q.norms.of(row).observe(row.drift, (q.now - q.born(row)).targets(), q.forecast.rates(q.now, row))
+	q.norms.of(row).observe(row.drift, (q.now - q.born(row) + 1).targets(), q.forecast.rates(q.now, row))
 	return ticket
 }
 

@@ -16,7 +16,7 @@ func workloadNamed(name string) workload {
 func TestPriorityBeatsOldestFirstWithinTheTarget(t *testing.T) {
 	for name, most := range map[string]struct{ mean, servedError float64 }{
 		"reference": {0.55, 0.55}, "unrelated": {0.3, 0.2}, "trends": {0.65, 0.65}, "creeping": {0.7, 0.5},
-		"burst": {0.6, 0.65}, "uneven-share": {0.55, 0.55}, "takeover": {0.6, 0.6}, "no-skew": {1, 0.6},
+		"burst": {0.6, 0.65}, "uneven-share": {0.55, 0.55}, "takeover": {0.6, 0.6}, "no-skew": {0.92, 0.7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
