@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -125,6 +126,24 @@ func (c *Config) Budgets(from string) map[string]float64 {
 		}
 	}
 	return budgets
+}
+
+// Topology returns what routes are worked out from.
+func (c *Config) Topology() route.Topology {
+	topology := route.Topology{
+		Partitions: c.Partitions, Groups: c.Groups, Target: c.Staleness.Target,
+		Origin: c.Origin.Site, Nodes: len(c.Origin.Nodes), Egress: float64(c.Origin.Egress),
+	}
+	for _, region := range c.Regions {
+		inbound := map[string]float64{}
+		for _, link := range c.Links {
+			if link.To == region.Name {
+				inbound[link.From] = float64(link.Budget)
+			}
+		}
+		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: len(region.Relays), Inbound: inbound})
+	}
+	return topology
 }
 
 // Weights returns how much each table's staleness counts.

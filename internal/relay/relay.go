@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/status"
 )
 
@@ -39,6 +41,7 @@ type relay struct {
 	watcher *config.Watcher
 	node    *regional.Node
 	monitor *status.Relay
+	plan    atomic.Pointer[route.Plan]
 }
 
 // Run runs a relay until ctx ends, and returns nil after a clean stop.
@@ -86,6 +89,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 func (r *relay) apply(cluster *config.Config) {
 	r.node.Exchange.SetPeers(r.peers(cluster))
 	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
+	r.plan.Store(route.NewPlan(cluster.Topology()))
 	r.node.Replica.SetWeights(cluster.Weights())
 }
 
@@ -109,11 +113,8 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			BaseMemory: cluster.Feeds.BaseMemory,
 			AuditEvery: cluster.Feeds.AuditEvery,
 			Relays:     holders,
-			Route: func(_ partition.ID, offering []string, _ bool) string {
-				if slices.Contains(offering, cluster.Origin.Site) {
-					return cluster.Origin.Site
-				}
-				return ""
+			Route: func(p partition.ID, view route.View) route.Choice {
+				return r.plan.Load().Choose(r.region.Name, p, view)
 			},
 			Log: log,
 		},

@@ -113,9 +113,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		c.chooseImport(now, peers)
 		c.expireRegions(now)
 		c.reportLookups(now)
-		next.imports.addIf(c.importing, c.id)
-		next.feeds.addIf(c.importing && c.direct && !c.behind, c.id)
-		next.detours.addIf(c.importing && !c.direct, c.id)
+		c.offerOnward(now, next)
 	case Host:
 		c.observe(now)
 		c.subscribeToRelays(now, peers)

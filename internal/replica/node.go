@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feed"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -66,9 +67,8 @@ type Options struct {
 	Regions []string
 	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
 	Relays func(partition.ID) []string
-	// Route, on a relay, picks which of the sites that offer a partition to
-	// import it from, or "". behind says that the region is catching up.
-	Route func(p partition.ID, offering []string, behind bool) (site string)
+	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
+	Route func(partition.ID, route.View) route.Choice
 
 	Log *slog.Logger
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -10,18 +11,41 @@ import (
 
 // offer is what a node tells its peers about each partition; see wire.Offer.
 // It is not changed once shared.
-type offer struct{ feeds, imports, detours bitmap }
+type offer struct {
+	feeds bitmap
+	hops  []byte
+	ages  []uint32
+}
 
 func offerFrom(message *wire.Offer) *offer {
-	return &offer{feeds: message.Feeds, imports: message.Imports, detours: message.Detours}
+	return &offer{feeds: message.Feeds, hops: message.Hops, ages: message.Ages}
 }
 
-func (o *offer) message() *wire.Offer {
-	return &wire.Offer{Feeds: o.feeds, Imports: o.imports, Detours: o.detours}
-}
+func (o *offer) message() *wire.Offer { return &wire.Offer{Feeds: o.feeds, Hops: o.hops, Ages: o.ages} }
 
 func (o *offer) equal(other *offer) bool {
-	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.imports, other.imports) && bytes.Equal(o.detours, other.detours)
+	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hops, other.hops) && slices.Equal(o.ages, other.ages)
+}
+
+// imports reports whether the node brings a partition into its region.
+func (o *offer) imports(p partition.ID) bool { return at(o.hops, p) > 0 }
+
+// detours reports whether it does so from another region, and so needs nothing from the origin.
+func (o *offer) detours(p partition.ID) bool { return at(o.hops, p) > 1 }
+
+// at and put treat a list as followed by zeros without end.
+func at[T byte | uint32](list []T, p partition.ID) T {
+	if int(p) < len(list) {
+		return list[p]
+	}
+	return 0
+}
+
+func put[T byte | uint32](list *[]T, p partition.ID, value T) {
+	if value != 0 {
+		*list = append(*list, make([]T, max(0, int(p)+1-len(*list)))...)
+		(*list)[p] = value
+	}
 }
 
 // bitmap is a set of partitions.

@@ -123,7 +123,7 @@ func (c *Copy) Warm(now time.Duration) bool {
 
 func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {
 	for _, peer := range peers {
-		if region := c.region(peer.remote.Site); region != nil && region.session == nil && peer.offered().detours.has(c.id) {
+		if region := c.region(peer.remote.Site); region != nil && region.session == nil && peer.offered().detours(c.id) {
 			c.removeRegion(region) // another region feeds it, so our belief would only grow wrong
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -32,7 +33,7 @@ func newPair(t testing.TB) *pair {
 	origin.Self, origin.Regions = Identity{Name: "origin", Site: "home", Role: Origin, Incarnation: 1}, []string{"east"}
 	relay.Self = Identity{Name: "relay", Site: "east", Role: Relay, Incarnation: 2}
 	relay.Relays = func(partition.ID) []string { return []string{"relay", "sibling"} }
-	relay.Route = func(partition.ID, []string, bool) string { return "home" }
+	relay.Route = func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} }
 	p := &pair{origin: New(origin), relay: New(relay)}
 	t.Cleanup(func() { p.origin.Close(); p.relay.Close() })
 	p.origin.Hold(0, 0).SetLeading(true)

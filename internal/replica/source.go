@@ -3,15 +3,19 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/route"
 )
 
 const (
-	// settle is how long a new choice of source must stand before it is taken,
-	// so that an election or a reconnection does not reroute a region.
-	settle = time.Second
+	// handover is how long a relay waits for its preferred sibling to import,
+	// so that an election or a reconnection does not make them change places.
+	handover = time.Second
 	// gather is how long a relay that has just started waits for its region's
 	// nodes to connect, before it asks another site for rows that they may have.
 	gather = 2 * time.Second
+	// An offer counts ages in this part of the staleness target.
+	agesPerTarget = 100
 )
 
 // sources is where a relay's or host's copy takes its rows from.
@@ -22,12 +26,15 @@ type sources struct {
 	route steady[string]
 	// standIn is whether the preferred relay has left the importing to us.
 	standIn steady[bool]
-	// importing: this relay brings the partition into the region. direct: from the origin.
-	importing, direct bool
+	// importing is whether this relay brings the partition into the region.
+	importing bool
 	// imported is whether it ever has.
 	imported bool
-	// behind is whether the copy has passed the bound, and is not yet near the target again.
-	behind bool
+	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
+	hops int
+	// offeredAge is renewed once a second, so that the node's offer seldom changes.
+	offeredAge   uint32
+	offeredAgeAt time.Duration
 }
 
 // steady follows a value, but only once that has stopped changing.
@@ -36,11 +43,11 @@ type steady[T comparable] struct {
 	since       time.Duration
 }
 
-func (s *steady[T]) follow(now time.Duration, value T, atOnce bool) T {
+func (s *steady[T]) follow(now time.Duration, value T, wait time.Duration) T {
 	if value != s.next {
 		s.next, s.since = value, now
 	}
-	if atOnce || now-s.since >= settle {
+	if now-s.since >= wait {
 		s.value = value
 	}
 	return s.value
@@ -101,22 +108,29 @@ func (c *Copy) fillingLocally(now time.Duration) bool {
 
 // chooseImport keeps one session with another site, if this relay is the region's importer.
 func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
-	age := now - c.asOf()
-	c.behind = age > c.bound() || c.behind && age > (c.bound()+c.options.Target)/2
-
 	offers := func(peer *Peer) bool { return !peer.local() && peer.offered().feeds.has(c.id) }
-	var offering []string
+	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+	view := route.View{
+		Age: c.roughAge(now), Source: c.route.value,
+		CatchingUp: c.importing && (current == nil || !current.receiver.Drained),
+	}
 	for _, peer := range peers {
-		if offers(peer) && !slices.Contains(offering, peer.remote.Site) {
-			offering = append(offering, peer.remote.Site)
+		if offers(peer) {
+			view.Offers = append(view.Offers, c.offerBy(peer))
 		}
 	}
-	site := c.route.follow(now, c.options.Route(c.id, offering, c.behind), c.route.value == "")
+	choice := c.options.Route(c.id, view)
+	site := c.route.follow(now, choice.Site, choice.Wait)
 	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now))
 	c.imported = c.imported || c.importing
 
 	source := first(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
-	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+	switch {
+	case source != nil:
+		c.hops = min(c.offerBy(source).Hops+1, route.MaxHops)
+	case c.hops != 1: // but the origin's silence may be only an election
+		c.hops = route.MaxHops
+	}
 	if current != nil {
 		replaced := source != nil && !offers(current.peer)
 		if c.importing && current.peer.remote.Site == site && !replaced {
@@ -125,8 +139,30 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 		c.unsubscribe(current)
 	}
 	if c.importing && source != nil {
-		c.direct = source.remote.Role == Origin
 		c.subscribe(now, source)
+	}
+}
+
+// roughAge is the frontier's age. All that are unknown, or very great, are equal.
+func (c *Copy) roughAge(now time.Duration) time.Duration {
+	return now - max(c.asOf(), now-100*c.options.Target)
+}
+
+func (c *Copy) offerBy(peer *Peer) route.Offer {
+	offer := peer.offered()
+	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
+	return route.Offer{Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age}
+}
+
+// offerOnward adds what a relay imports to its node's next offer.
+func (c *Copy) offerOnward(now time.Duration, next *offer) {
+	if second := now.Truncate(time.Second); second != c.offeredAgeAt {
+		c.offeredAge, c.offeredAgeAt = uint32(max(0, c.roughAge(now))*agesPerTarget/c.options.Target), second
+	}
+	if c.importing {
+		put(&next.hops, c.id, byte(c.hops))
+		put(&next.ages, c.id, c.offeredAge)
+		next.feeds.addIf(c.hops < route.MaxHops, c.id)
 	}
 }
 
@@ -137,6 +173,9 @@ func (c *Copy) shouldImport(now time.Duration, peers []*Peer, able bool) bool {
 		return able
 	}
 	sibling := first(peers, c.isOurRelay)
-	vacant := able && (sibling == nil || !sibling.offered().imports.has(c.id))
-	return c.standIn.follow(now, vacant, !vacant || sibling == nil)
+	vacant := able && (sibling == nil || !sibling.offered().imports(c.id))
+	if vacant && sibling != nil {
+		return c.standIn.follow(now, true, handover)
+	}
+	return c.standIn.follow(now, vacant, 0)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -39,7 +40,8 @@ func (w *world) start(n *node) {
 	n.Incarnation, n.paused, n.member = w.random.Uint64(), false, member{}
 	n.offset, n.drift = w.between(0, 100*time.Hour), (w.random.Float64()-0.5)/2000
 	options := w.options
-	options.Self, options.Log, options.Route = n.Identity, w.logger(n), w.route
+	options.Self, options.Log = n.Identity, w.logger(n)
+	options.Route = func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }
 	options.Relays = func(p partition.ID) []string {
 		return []string{fmt.Sprintf("%s-relay-%d", n.Site, p%2), fmt.Sprintf("%s-relay-%d", n.Site, (p+1)%2)}
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/route"
 )
 
 const (
@@ -30,6 +30,7 @@ type world struct {
 	now     time.Duration
 	regions []string
 	mesh    bool
+	plan    *route.Plan
 	options replica.Options
 	nodes   []*node
 	trace   bool
@@ -52,6 +53,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &world{t: t, random: random, mesh: random.IntN(2) == 0, trace: *replay != 0}
 	w.regions = []string{"east", "west", "south"}[:1+random.IntN(3)]
+	w.plan = w.newPlan(float64(seed % 2))
 	w.options = replica.Options{
 		Partitions: partitions, Target: target, Bound: bound,
 		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
@@ -145,18 +147,19 @@ func (w *world) named(name string) *node {
 	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Name == name })]
 }
 
-// route sends each partition through one region in a mesh, and otherwise takes what is offered.
-func (w *world) route(p partition.ID, offering []string, _ bool) string {
-	if entry := w.regions[int(p)%len(w.regions)]; slices.Contains(offering, entry) {
-		return entry
+// newPlan routes over links of equal budgets, which in a mesh join the regions too.
+func (w *world) newPlan(egress float64) *route.Plan {
+	topology := route.Topology{Partitions: partitions, Groups: 1, Target: target, Origin: home, Nodes: 3, Egress: egress}
+	for _, name := range w.regions {
+		inbound := map[string]float64{home: 1}
+		for _, other := range w.regions {
+			if w.mesh && other != name {
+				inbound[other] = 1
+			}
+		}
+		topology.Regions = append(topology.Regions, route.Region{Name: name, Relays: 2, Inbound: inbound})
 	}
-	if slices.Contains(offering, home) {
-		return home
-	}
-	if len(offering) > 0 {
-		return slices.Min(offering)
-	}
-	return ""
+	return route.NewPlan(topology)
 }
 
 func (w *world) chance(p float64) bool { return w.random.Float64() < p }

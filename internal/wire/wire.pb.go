@@ -115,15 +115,15 @@ func (x *Frame) GetMessages() []*Message {
 	return nil
 }
 
-// Offer has a bit for each partition.
+// Offer says what a node can do with each partition.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the node can feed to other sites.
+	// A bit for each partition that the node can feed to other sites.
 	Feeds []byte `protobuf:"bytes,1,opt,name=feeds,proto3" json:"feeds,omitempty"`
-	// What the node brings into its own region.
-	Imports []byte `protobuf:"bytes,2,opt,name=imports,proto3" json:"imports,omitempty"`
-	// What it imports from another region, and so does not need from the origin.
-	Detours       []byte `protobuf:"bytes,3,opt,name=detours,proto3" json:"detours,omitempty"`
+	// For each partition that a relay brings into its region, the hops it has made from the origin; else zero.
+	Hops []byte `protobuf:"bytes,2,opt,name=hops,proto3" json:"hops,omitempty"`
+	// For each partition that a relay feeds, its frontier's age in hundredths of the staleness target.
+	Ages          []uint32 `protobuf:"varint,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,16 +165,16 @@ func (x *Offer) GetFeeds() []byte {
 	return nil
 }
 
-func (x *Offer) GetImports() []byte {
+func (x *Offer) GetHops() []byte {
 	if x != nil {
-		return x.Imports
+		return x.Hops
 	}
 	return nil
 }
 
-func (x *Offer) GetDetours() []byte {
+func (x *Offer) GetAges() []uint32 {
 	if x != nil {
-		return x.Detours
+		return x.Ages
 	}
 	return nil
 }
@@ -1485,11 +1485,11 @@ const file_wire_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12)\n" +
 	"\x05offer\x18\x04 \x01(\v2\x13.freshet.wire.OfferR\x05offer\x12\x16\n" +
 	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
-	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\"Q\n" +
+	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\"E\n" +
 	"\x05Offer\x12\x14\n" +
-	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x18\n" +
-	"\aimports\x18\x02 \x01(\fR\aimports\x12\x18\n" +
-	"\adetours\x18\x03 \x01(\fR\adetours\"\x9e\x05\n" +
+	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
+	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
+	"\x04ages\x18\x03 \x03(\rR\x04ages\"\x9e\x05\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
