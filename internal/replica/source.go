@@ -32,7 +32,7 @@ type sources struct {
 	imported bool
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
 	hops int
-	// offeredAge is renewed once a second, so that the node's offer seldom changes.
+	// offeredAge is renewed once a second, or on a great fall, so that the node's offer seldom changes.
 	offeredAge   uint32
 	offeredAgeAt time.Duration
 }
@@ -156,8 +156,9 @@ func (c *Copy) offerBy(peer *Peer) route.Offer {
 
 // offerOnward adds what a relay imports to its node's next offer.
 func (c *Copy) offerOnward(now time.Duration, next *offer) {
-	if second := now.Truncate(time.Second); second != c.offeredAgeAt {
-		c.offeredAge, c.offeredAgeAt = uint32(max(0, c.roughAge(now))*agesPerTarget/c.options.Target), second
+	age := uint32(max(0, c.roughAge(now)) * agesPerTarget / c.options.Target)
+	if second := now.Truncate(time.Second); second != c.offeredAgeAt || age+agesPerTarget < c.offeredAge {
+		c.offeredAge, c.offeredAgeAt = age, second
 	}
 	if c.importing {
 		put(&next.hops, c.id, byte(c.hops))

@@ -136,12 +136,15 @@ func (c *chooser) freshEnough(o Offer) bool {
 }
 
 func (c *chooser) wait(site string) time.Duration {
+	planned := c.path[c.self] == fromOrigin
 	switch {
-	case c.Source == c.Origin && !c.offers(c.Origin) && slices.ContainsFunc(c.path, func(source int) bool { return source != fromOrigin }):
+	case c.Source == c.Origin && c.offers(c.Origin):
+		return 0 // until it moves, the partition leaves the origin twice
+	case c.Source == c.Origin && slices.ContainsFunc(c.path, func(source int) bool { return source != fromOrigin }):
 		return election
-	case site == c.Origin && c.path[c.self] != fromOrigin:
+	case site == c.Origin && !planned:
 		return stagger * time.Duration(slices.Index(c.rank, c.self))
-	case c.offers(c.Source) || c.Source == c.Origin:
+	case c.Source == c.Origin || c.offers(c.Source):
 		return settle
 	}
 	return 0
