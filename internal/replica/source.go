@@ -121,6 +121,9 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	}
 	choice := c.options.Route(c.id, view)
 	site := c.route.follow(now, choice.Site, choice.Wait)
+	if site != view.Source && c.preferred() {
+		c.log.Info("route changed", "from", view.Source, "to", site)
+	}
 	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now))
 	c.imported = c.imported || c.importing
 
