@@ -12,6 +12,7 @@ type lack struct {
 	// floor: the receiver holds this row's changes up to this version.
 	floor row.Version
 	// held is the version that the receiver is believed to hold, or zero.
+	// Invariant: the row did not change above held and at or below floor.
 	held row.Version
 	// base is the value at version held, if it was kept.
 	base base

@@ -206,7 +206,9 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	if floor >= current.Version {
 		return
 	}
-	ticket := f.add(lack{ref: ref, floor: floor, held: held.version, heldDeleted: held.deleted})
+	// A floor above held rests on this receiver's frontier. Recording it as held
+	// makes a receiver with a lower one differ in its comparison, and lose it.
+	ticket := f.add(lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
 	f.schedule(now, ticket, priority.Item{Ref: ref, Born: f.partition.Timeline.AsOf(floor), Bytes: rawBytes(current)})
 }
 

@@ -24,6 +24,11 @@ type node struct {
 	// A node's clock starts anywhere, and runs a little fast or slow.
 	offset time.Duration
 	drift  float64
+	// frontiers is each copy's, when last looked at.
+	frontiers [partitions]struct {
+		version row.Version
+		since   time.Duration
+	}
 	member
 }
 

@@ -88,6 +88,7 @@ func (w *world) check() {
 			continue
 		}
 		copies := n.replica.Status(w.clock(n)).Copies
+		w.checkLeaps(n, copies)
 		for range 4 {
 			h := pick(w.random, w.rows...)
 			w.checkHeld(n, h, copies[h.partition].Frontier)
@@ -95,6 +96,25 @@ func (w *world) check() {
 				w.checkServed(n, h)
 			}
 		}
+	}
+}
+
+// checkLeaps looks at every row when a frontier moves after standing still,
+// as it does at the start of a session. A hole made then is soon filled, and a sample would miss it.
+func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
+	for p, status := range copies {
+		last := &n.frontiers[p]
+		if status.Frontier == last.version {
+			continue
+		}
+		if w.now-last.since > 4*step {
+			for _, h := range w.rows {
+				if int(h.partition) == p {
+					w.checkHeld(n, h, status.Frontier)
+				}
+			}
+		}
+		last.version, last.since = status.Frontier, w.now
 	}
 }
 
