@@ -45,7 +45,7 @@ func (n *Node) roundBytes() int64 {
 	for _, g := range n.groups {
 		held += g.condition.Held
 	}
-	return max(n.options.CheckpointBytes, held/2)
+	return max(n.options.CheckpointBytes, held)
 }
 
 func (n *Node) checkpointsOverdue() bool {
