@@ -27,8 +27,9 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 	}
 	latest := make([]*freshetv1.GroupReplacement, cluster.Groups)
 	for {
-		answers, err := askOrigins(ctx, cluster, options, freshetv1.MembershipServiceClient.Replace,
-			&freshetv1.ReplaceRequest{Dead: dead, Successor: successor})
+		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.ReplaceResponse, error) {
+			return freshetv1.NewMembershipServiceClient(node).Replace(ctx, &freshetv1.ReplaceRequest{Dead: dead, Successor: successor})
+		})
 		for _, answer := range answers {
 			for _, g := range answer.GetGroups() {
 				if g.Group < cluster.Groups {
@@ -60,10 +61,20 @@ func Override(ctx context.Context, origins []string, groups []int, options ...gr
 		return nil, err
 	}
 	request := &freshetv1.OverrideRequest{AcceptDataLoss: true}
-	for _, group := range groups {
-		request.Groups = append(request.Groups, uint32(group))
+	claims, err := askOrigins(ctx, cluster, options, leadersOf)
+	for group := range cluster.Groups {
+		// A node that is cut off from a healthy group would otherwise go on alone, and prevail.
+		led := slices.ContainsFunc(claims, func(c *freshetv1.WatchLeadersResponse) bool { return c.GetTerms()[group] != 0 })
+		if !led && (len(groups) == 0 || slices.Contains(groups, int(group))) {
+			request.Groups = append(request.Groups, group)
+		}
 	}
-	answers, err := askOrigins(ctx, cluster, options, freshetv1.MembershipServiceClient.Override, request)
+	if err != nil || len(request.Groups) == 0 {
+		return nil, err
+	}
+	answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.OverrideResponse, error) {
+		return freshetv1.NewMembershipServiceClient(node).Override(ctx, request)
+	})
 	outcomes := map[int][]string{}
 	for i, answer := range answers {
 		for group, outcome := range answer.GetOutcomes() {
@@ -71,6 +82,14 @@ func Override(ctx context.Context, origins []string, groups []int, options ...gr
 		}
 	}
 	return outcomes, err
+}
+
+func leadersOf(ctx context.Context, node *grpc.ClientConn) (*freshetv1.WatchLeadersResponse, error) {
+	stream, err := freshetv1.NewPublishServiceClient(node).WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv()
 }
 
 func describeOrigin(ctx context.Context, origins []string, options []grpc.DialOption) (*freshetv1.DescribeResponse, error) {
@@ -85,9 +104,9 @@ func describeOrigin(ctx context.Context, origins []string, options []grpc.DialOp
 }
 
 // askOrigins makes a call on every origin node. One that is down has a nil answer, and is no error.
-func askOrigins[Request, Response any](
+func askOrigins[Response any](
 	ctx context.Context, cluster *freshetv1.DescribeResponse, options []grpc.DialOption,
-	call func(freshetv1.MembershipServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+	call func(context.Context, *grpc.ClientConn) (*Response, error),
 ) ([]*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, describePatience)
 	defer cancel()
@@ -98,7 +117,7 @@ func askOrigins[Request, Response any](
 			connection, err := dial(node.Address, options)
 			if err == nil {
 				defer connection.Close()
-				answers[i], err = call(freshetv1.NewMembershipServiceClient(connection), ctx, request)
+				answers[i], err = call(ctx, connection)
 			}
 			if err != nil && !leader.Passing(err) {
 				refusals[i] = errors.New(status.Convert(err).Message())

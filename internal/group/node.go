@@ -8,14 +8,19 @@ import (
 	"github.com/larkfeed/freshet/internal/wal"
 )
 
+// maxQueuedWrites is where members stop listening to appends. Raft bounds the
+// entries that wait for a stuck disk, but not the answers that wait behind them.
+const maxQueuedWrites = 1 << 16
+
 // Node is one origin node's part in all groups. Calls must take turns. Callbacks
 // passed to it must neither block nor call it.
 type Node struct {
 	options Options
 	// start names this run of the node.
-	start  uint64
-	groups []*group
-	log    *wal.Log
+	start    uint64
+	openedAt time.Duration
+	groups   []*group
+	log      *wal.Log
 	// queued goes to disk, under one fsync, when the frame being written is done.
 	queued  []queuedWrite
 	writing bool
@@ -38,7 +43,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	if contents.Damage != nil {
 		options.Log.Error("the log is damaged and was set aside; this node will rejoin its groups from the others", "error", contents.Damage)
 	}
-	n := &Node{options: options, start: options.Random.Uint64(), log: log}
+	n := &Node{options: options, start: options.Random.Uint64(), openedAt: now, log: log}
 	n.rounds = rounds{segment: contents.Segment, began: now, ended: now}
 	for number, machine := range options.Machines {
 		g := &group{

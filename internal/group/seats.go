@@ -123,6 +123,9 @@ func (n *Node) Override(now time.Duration, group int) (outcome string) {
 	if n.err != nil || m == nil || m.raft == nil || m.leader != 0 || !m.latestRoster().has(m.id) {
 		return ""
 	}
+	if now-n.openedAt < absence {
+		return "" // it cannot yet tell who is up
+	}
 	for node := range g.answers {
 		if !g.up(now, node) {
 			delete(g.answers, node)

@@ -183,7 +183,8 @@ type OverrideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be true.
 	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	// Empty means every group that is without a leader.
+	// Empty means all. Leave out groups that any node leads: a node that is cut
+	// off from a healthy group cannot tell, and would go on alone.
 	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
