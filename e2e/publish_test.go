@@ -80,7 +80,7 @@ func TestAnyNodeTakesStampedPublishes(t *testing.T) {
 		t.Errorf("a retry got versions %v, not %v", again, first)
 	}
 	publish(2, 2, codes.OutOfRange)
-	publish(3, 4, codes.InvalidArgument)
+	publish(3, 4, codes.AlreadyExists)
 	publish(4, 0xff, codes.InvalidArgument) // NaN
 	c.publisher("python")
 	publish(5, 5, codes.FailedPrecondition)

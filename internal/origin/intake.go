@@ -94,7 +94,7 @@ func asStatus(err error) error {
 	case errors.Is(err, ledger.ErrLate):
 		code = codes.OutOfRange
 	case errors.Is(err, ledger.ErrReused):
-		code = codes.InvalidArgument
+		code = codes.AlreadyExists
 	}
 	return status.Error(code, err.Error())
 }

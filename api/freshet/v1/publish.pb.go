@@ -119,7 +119,7 @@ type Stamp struct {
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Rises with each publish, from 1. Gaps are allowed. The versions of a
 	// writer's last 64 publishes to a group are remembered; an older sequence
-	// fails with OUT_OF_RANGE.
+	// fails with OUT_OF_RANGE, and one used for other rows with ALREADY_EXISTS.
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
