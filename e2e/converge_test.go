@@ -15,19 +15,17 @@ import (
 	"github.com/larkfeed/freshet/internal/local"
 )
 
-const tightBudget config.Rate = 1e6
+const tightBudget config.Rate = 400e3
 
-// outrun trains until the trainer has published three times what the budget
-// could have carried so far, and at least a few seconds' worth of it.
+// outrun trains without a pause until every region lacks several steps' worth of rows.
 func (c cluster) outrun(t *trainer) {
 	c.t.Helper()
-	began, before := time.Now(), t.bytes
-	for float64(t.bytes-before)*8 < 3*float64(tightBudget)*max(time.Since(began), 4*time.Second).Seconds() {
-		c.must(t.step(c.ctx))
-		if time.Since(began) > 20*time.Second {
-			break // the machine is slow; the backlog will tell whether the budget was outrun
+	c.await(func() error {
+		for range 10 {
+			c.must(t.step(c.ctx))
 		}
-	}
+		return c.checkBacklogs(func(rows uint64) bool { return rows > 10*rowsInBatch })
+	})
 }
 
 func (c cluster) status() *freshetv1.StatusResponse {
@@ -37,17 +35,13 @@ func (c cluster) status() *freshetv1.StatusResponse {
 	return status
 }
 
-// awaitBacklog waits until every region has a backlog, or until none has.
-func (c cluster) awaitBacklog(some bool) {
-	c.t.Helper()
-	c.await(func() error {
-		for _, region := range c.status().Regions {
-			if (region.BacklogRows > 0) != some {
-				return fmt.Errorf("%s has a backlog of %d rows", region.Name, region.BacklogRows)
-			}
+func (c cluster) checkBacklogs(wanted func(rows uint64) bool) error {
+	for _, region := range c.status().Regions {
+		if !wanted(region.BacklogRows) {
+			return fmt.Errorf("%s has a backlog of %d rows", region.Name, region.BacklogRows)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 func TestHostsEqualATrainerThatOutranTheBudget(t *testing.T) {
@@ -59,9 +53,8 @@ func TestHostsEqualATrainerThatOutranTheBudget(t *testing.T) {
 	stopRanking := c.inBackground(func() error { return ranker.step(c.ctx) })
 
 	c.outrun(trainer)
-	c.awaitBacklog(true)
 	c.awaitEqual(trainer)
-	c.awaitBacklog(false)
+	c.await(func() error { return c.checkBacklogs(func(rows uint64) bool { return rows == 0 }) })
 	if stopRanking(); ranker.found == 0 {
 		t.Error("the ranker never found a row")
 	}
@@ -76,7 +69,6 @@ func TestHostsEqualTheTrainerAfterANodeOfEachRoleIsKilled(t *testing.T) {
 	ranker := newRanker(c.reader("europe"), trainer)
 	stopRanking := c.inBackground(func() error { return ranker.step(c.ctx) })
 	c.outrun(trainer)
-	c.awaitBacklog(true)
 
 	leader := c.status().Groups[0].Leader
 	index := slices.IndexFunc(c.Origins, func(p *local.Process) bool { return p.Name == leader })
