@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The counters are read by a copy of this program, at the highest priority. In the
+// The counters are read by a copy of this program, at real-time priority. In the
 // lab's own process, a busy scheduler or collector leaves gaps in which a burst could hide.
 
 // watcherName is the name under which a program becomes that copy.
@@ -67,9 +68,6 @@ func (s *sites) Watch(ctx context.Context, epoch time.Time, every time.Duration,
 	if err := errors.Join(inputErr, outputErr, watcher.Start()); err != nil {
 		return fmt.Errorf("start to watch the links: %w", err)
 	}
-	// If this is not allowed, the readings show any gaps that come of it.
-	_ = unix.Setpriority(unix.PRIO_PGRP, watcher.Process.Pid, -20)
-
 	err := gob.NewEncoder(input).Encode(order)
 	for readings := gob.NewDecoder(output); err == nil; {
 		var reading Reading
@@ -99,7 +97,8 @@ func serveReadings() error {
 		routers[name] = handle
 	}
 	readings := gob.NewEncoder(os.Stdout)
-	for ticks := time.Tick(order.Every); ; <-ticks {
+	hurry()
+	for pause := unix.NsecToTimespec(int64(order.Every)); ; _ = unix.Nanosleep(&pause, nil) {
 		before := monotonic() - order.Epoch
 		counters, err := readCounters(routers, order.Devices)
 		if err == nil {
@@ -107,6 +106,17 @@ func serveReadings() error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// hurry puts all this process's threads ahead of ordinary ones. Where that is not
+// allowed, the readings show any gaps that come of it.
+func hurry() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0)
 		}
 	}
 }
