@@ -12,8 +12,8 @@ import (
 
 const serverPort = "7400"
 
-// everywhere holds all addresses. Machine m of site s is 10.77.s.m.
-var everywhere = &net.IPNet{IP: net.IPv4(10, 77, 0, 0).To4(), Mask: net.CIDRMask(16, 32)}
+// everywhere holds all addresses. Machine m of site s is 10.42.s.m.
+var everywhere = &net.IPNet{IP: net.IPv4(10, 42, 0, 0).To4(), Mask: net.CIDRMask(16, 32)}
 
 type site struct {
 	*namespace
@@ -22,7 +22,7 @@ type site struct {
 }
 
 func (s *site) prefix(machine, bits int) *net.IPNet {
-	return &net.IPNet{IP: net.IPv4(10, 77, byte(s.number), byte(machine)).To4(), Mask: net.CIDRMask(bits, 32)}
+	return &net.IPNet{IP: net.IPv4(10, 42, byte(s.number), byte(machine)).To4(), Mask: net.CIDRMask(bits, 32)}
 }
 
 func (s *site) subnet() *net.IPNet { return s.prefix(0, 24) }

@@ -52,7 +52,7 @@ func monotonic() time.Duration {
 func (s *sites) Watch(ctx context.Context, epoch time.Time, every time.Duration, record func(Reading)) error {
 	order := watchOrder{Every: every, Epoch: monotonic() - time.Since(epoch), Devices: s.devices}
 	watcher := exec.CommandContext(ctx, "/proc/self/exe")
-	watcher.Args, watcher.Env, watcher.Stderr = []string{watcherName}, []string{"GOMAXPROCS=1"}, os.Stderr
+	watcher.Args, watcher.Env, watcher.Stderr = []string{watcherName}, []string{"GOMAXPROCS=1", "GOGC=1000"}, os.Stderr
 	watcher.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	for name, site := range s.byName {
 		descriptor, err := unix.FcntlInt(uintptr(site.file), unix.F_DUPFD_CLOEXEC, 0)
