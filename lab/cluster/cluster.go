@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -130,6 +131,21 @@ func (c *Cluster) Addresses(role scenario.Role, site string) []string {
 		addresses = append(addresses, node.Address)
 	}
 	return addresses
+}
+
+// Replace does what an operator does about an origin node that is dead for good.
+func (c *Cluster) Replace(ctx context.Context, dead *Node) error {
+	var output strings.Builder
+	command := exec.CommandContext(ctx, c.options.Program, "replace", dead.Name, "--config", c.configPath())
+	command.Stdout, command.Stderr = &output, &output
+	err := c.Operator.Start(command)
+	if err == nil {
+		err = command.Wait()
+	}
+	if err != nil {
+		return fmt.Errorf("freshet replace %s: %w: %s", dead.Name, err, &output)
+	}
+	return nil
 }
 
 // From makes a client connect from a machine.

@@ -15,6 +15,7 @@ import (
 
 const (
 	statusPatience = 3 * time.Second
+	groupSize      = 3
 	pollEvery      = 200 * time.Millisecond
 )
 
@@ -64,11 +65,11 @@ func (c *Cluster) AwaitBudgets(ctx context.Context, links []network.Link, bitsPe
 	})
 }
 
-// AwaitMember returns once an origin node is a full member of every group.
+// AwaitMember returns once an origin node is a full member of every group that lacks one.
 func (c *Cluster) AwaitMember(ctx context.Context, name string) error {
 	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
 		for _, group := range status.Groups {
-			if group.Leader == "" || !slices.Contains(group.Members, name) {
+			if group.Leader == "" || len(group.Members) < groupSize && !slices.Contains(group.Members, name) {
 				return fmt.Errorf("%s has not rejoined group %d", name, group.Group)
 			}
 		}
@@ -77,8 +78,8 @@ func (c *Cluster) AwaitMember(ctx context.Context, name string) error {
 }
 
 // MembersMissing counts the members that the origin's groups lack. A group without a leader lacks all.
-func (c *Cluster) MembersMissing(status *freshetv1.StatusResponse) int {
-	missing := c.options.Setting.Origins * max(len(status.Groups), 1)
+func MembersMissing(status *freshetv1.StatusResponse) int {
+	missing := groupSize * max(len(status.Groups), 1)
 	for _, group := range status.Groups {
 		if group.Leader != "" {
 			missing -= len(group.Members)

@@ -28,6 +28,10 @@ const (
 	Truncate  Kind = "truncate"
 )
 
+// Replace kills an origin node for good, and a while later runs the command that moves
+// its seats to other nodes. It lasts until that is done. Chaos does not draw it.
+const Replace Kind = "replace"
+
 // The faults of links.
 const (
 	Cut    Kind = "cut"
@@ -93,12 +97,12 @@ func (f Fault) check(s Setting) error {
 		for _, link := range s.Links() {
 			names = append(names, link.String())
 		}
-	case slices.Contains(nodeKinds, f.Do) && s.System == Freshet:
+	case (slices.Contains(nodeKinds, f.Do) || f.Do == Replace) && s.System == Freshet:
 		for _, node := range s.Nodes() {
 			names = append(names, node.Name)
 		}
 	default:
-		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, nodeKinds)
+		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, append(nodeKinds, Replace))
 	}
 	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", linkKinds)

@@ -38,8 +38,11 @@ func (a *attack) run(ctx context.Context) error {
 	}
 	defer a.begin(a.Fault, a.nodes)()
 	length := a.For.Real(a.Setting)
-	if a.Do == scenario.CrashLoop {
+	switch a.Do {
+	case scenario.CrashLoop:
 		return a.crashLoop(ctx, length)
+	case scenario.Replace:
+		return a.replace(ctx, length)
 	}
 	if a.Do == scenario.Kill || a.Do.Destroys() {
 		for _, node := range a.nodes {
@@ -138,6 +141,19 @@ func (a *attack) crashLoop(ctx context.Context, length time.Duration) error {
 		}
 		if life := time.Duration(a.random.Int64N(int64(longestLife))); !sleep(ctx, min(life, time.Until(end))) {
 			break
+		}
+	}
+	return nil
+}
+
+func (a *attack) replace(ctx context.Context, unnoticed time.Duration) error {
+	ctx, cancel := context.WithDeadline(ctx, a.start.Add(a.Real(a.Length())))
+	defer cancel()
+	for _, node := range a.nodes {
+		node.Kill()
+		sleep(ctx, unnoticed)
+		if err := a.cluster.Replace(ctx, node); err != nil {
+			return err
 		}
 	}
 	return nil

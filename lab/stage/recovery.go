@@ -6,6 +6,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/tally"
@@ -114,7 +115,7 @@ func (r *review) reviewOrigin(began time.Duration) {
 			}
 		}
 		if s.status != nil {
-			r.set("origin_members_missing", float64(r.cluster.MembersMissing(s.status)))
+			r.set("origin_members_missing", float64(cluster.MembersMissing(s.status)))
 		}
 	}
 }
