@@ -126,7 +126,7 @@ func (r *review) reviewPopulations() {
 		to = r.events[0].began
 	}
 	populations := r.result.Numbers(r.from, to).Populations
-	if len(populations) < 2 {
+	if len(populations) < 2 || to-r.from < scenario.Bound {
 		return
 	}
 	third := (to - r.from) / 3
