@@ -222,7 +222,14 @@ func (w *world) rollBackBesideDeposed(*machine) {
 		w.isolate(leader, away)
 		w.run(away)
 		victim.swapDisk(old)
-		w.isolate(successor, w.upTo(5*time.Second))
+		if span := w.upTo(5 * time.Second); w.chance(0.5) {
+			w.isolate(successor, span)
+		} else {
+			// The successor answers questions, but no Raft message tells anyone of its term.
+			successor.stop(0)
+			w.sever(successor, leader, span)
+			w.sever(leader, successor, span)
+		}
 	}
 }
 
