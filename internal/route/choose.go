@@ -19,6 +19,9 @@ const (
 	stagger = 1500 * time.Millisecond
 	// election is how long a region that feeds others waits for the origin to offer again.
 	election = 3 * time.Second
+	// reconnect is how long a region that starts, or comes back, waits for its
+	// planned source. That is the one that has kept bases for it.
+	reconnect = 3 * time.Second
 )
 
 // Offer says that a site can feed a partition.
@@ -136,16 +139,25 @@ func (c *chooser) freshEnough(o Offer) bool {
 }
 
 func (c *chooser) wait(site string) time.Duration {
-	planned := c.path[c.self] == fromOrigin
+	planned := c.Origin
+	if source := c.path[c.self]; source != fromOrigin {
+		planned = c.Regions[source].Name
+	}
+	var wait time.Duration
 	switch {
 	case c.Source == c.Origin && c.offers(c.Origin):
 		return 0 // until it moves, the partition leaves the origin twice
 	case c.Source == c.Origin && slices.ContainsFunc(c.path, func(source int) bool { return source != fromOrigin }):
 		return election
-	case site == c.Origin && !planned:
-		return stagger * time.Duration(slices.Index(c.rank, c.self))
+	case c.Source == "" && site != planned:
+		wait = reconnect
 	case c.Source == c.Origin || c.offers(c.Source):
-		return settle
+		wait = settle
+	case slices.ContainsFunc(c.Offers, func(o Offer) bool { return o.Site == site && o.Hops > 1 }):
+		wait = settle // its source may be the one that we have just lost
 	}
-	return 0
+	if site == c.Origin && site != planned {
+		wait += stagger * time.Duration(slices.Index(c.rank, c.self))
+	}
+	return wait
 }

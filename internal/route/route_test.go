@@ -228,6 +228,19 @@ func TestALostRegionIsReplacedAndReturnsWithoutTakingEgress(t *testing.T) {
 	}
 }
 
+func TestAReturningRegionWaitsForItsPlannedSources(t *testing.T) {
+	w := newWorld(mesh(4, 0, even))
+	for p := range w.copies {
+		planned := w.copies[p]["r0"].source
+		for site, hops := range map[string]int{origin: 0, "r1": 1, "r2": 1, "r3": 1} {
+			choice := w.Choose("r0", partition.ID(p), View{Age: time.Hour, Offers: []Offer{{Site: site, Hops: hops}}})
+			if choice.Site != site || (choice.Wait == 0) != (site == planned) {
+				t.Errorf("partition %d, planned from %s and offered by %s alone: %+v", p, planned, site, choice)
+			}
+		}
+	}
+}
+
 func TestOneCutLinkCostsNoEgress(t *testing.T) {
 	for _, from := range []string{origin, "r0"} {
 		w := newWorld(mesh(4, 1e9, even))
