@@ -29,21 +29,25 @@ func level(count float32) cohortID {
 type cohort struct {
 	members int32
 	// waited is the targets that members have spent here since the last update, up to counted.
-	waited        float32
+	waited        float64
 	counted       tick
 	writes, reads evidence
 }
 
 func (c *cohort) change(now tick, members int32) {
-	c.waited += float32(c.members) * (now - c.counted).targets()
+	c.waited += float64(c.members) * float64((now - c.counted).targets())
 	c.members += members
 	c.counted = now
 }
 
 // evidence is some events, the time in which they could have happened, and the rate drawn from that.
-type evidence struct{ events, exposure, rate float32 }
+// A large partition adds up more events than a float32 can count.
+type evidence struct {
+	events, exposure float64
+	rate             float32
+}
 
-func (e *evidence) fade(keep float32, sum *evidence) {
+func (e *evidence) fade(keep float64, sum *evidence) {
 	e.events *= keep
 	e.exposure *= keep
 	sum.events += e.events
@@ -51,15 +55,15 @@ func (e *evidence) fade(keep float32, sum *evidence) {
 }
 
 // estimate leans on a prior rate as if that had been seen in so many events.
-func (e *evidence) estimate(prior, events float32) {
-	e.rate = (e.events + events) / (e.exposure + events/prior)
+func (e *evidence) estimate(prior float32, events float64) {
+	e.rate = float32((e.events + events) / (e.exposure + events/float64(prior)))
 }
 
 // family is the cohorts that differ only in step.
 type family []cohort
 
 // update has a cohort with few events lean on its family, and the family on its plain counts.
-func (f family) update(now tick, keep float32, listening bool, plain rates) {
+func (f family) update(now tick, keep float64, listening bool, plain rates) {
 	const trustInPlain, trustInFamily = 6, 30
 	var writes, reads evidence
 	for i := range f {

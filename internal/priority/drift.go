@@ -46,7 +46,7 @@ type norm struct {
 	logStep float32
 	steps   float32
 	// staleness and drift are sums over recent reads. Their ratio is the rate of exchange.
-	staleness, drift float32
+	staleness, drift float64
 }
 
 type norms [][measures]norm // by table
@@ -58,7 +58,7 @@ func (n *norms) of(row *waiting) *norm {
 	return &(*n)[row.Table][row.measure]
 }
 
-func (n norms) fade(keep float32) {
+func (n norms) fade(keep float64) {
 	for table := range n {
 		for measure := range n[table] {
 			n[table][measure].drift *= keep
@@ -70,8 +70,8 @@ func (n norms) fade(keep float32) {
 // observe takes in a row as it is sent, and what its readers suffered while it waited.
 func (n *norm) observe(drift, age float32, r rates) {
 	if drift > 0 {
-		n.staleness += r.reads * age * age / 2
-		n.drift += r.reads * drift * (age - driftDelay(age, 1/r.writes))
+		n.staleness += float64(r.reads * age * age / 2)
+		n.drift += float64(r.reads * drift * (age - driftDelay(age, 1/r.writes)))
 	}
 }
 
@@ -81,7 +81,7 @@ func (n *norm) headStart(row *waiting) float32 {
 	case row.measure == absent:
 		return newRowHeadStart
 	case n.drift > 0:
-		return driftWorth * row.drift / n.drift * n.staleness
+		return driftWorth * float32(float64(row.drift)/n.drift*n.staleness)
 	}
 	return 0
 }

@@ -46,7 +46,7 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 	f.deaf, f.lastRead = now-f.listened(now), now
 	f.reads.add(f.listened(now), ref, count)
 	if row != nil && row.cohort != noCohort {
-		f.cohorts[row.cohort].reads.events += count
+		f.cohorts[row.cohort].reads.events += float64(count)
 	}
 }
 
@@ -95,11 +95,11 @@ func (f *forecast) enrol(now tick, row *waiting, id cohortID) {
 
 // update works out the cohorts' rates, if it is time to. It must come before
 // the first call of rates. keep is how much of the past still counts.
-func (f *forecast) update(now tick) (keep float32, updated bool) {
+func (f *forecast) update(now tick) (keep float64, updated bool) {
 	if now-f.updated < updateEvery {
 		return 1, false
 	}
-	keep = 1 / (1 + min(now-f.updated, ticksInTarget).targets()/cohortMemory)
+	keep = 1 / (1 + float64(min(now-f.updated, ticksInTarget).targets())/cohortMemory)
 	f.updated = now
 	listening := f.heard() && now-f.lastRead < silence
 	writeHistory, readHistory := f.writes.history(now), f.reads.history(f.listened(now))
