@@ -4,8 +4,8 @@ import "math"
 
 // meter measures how often something happens to each row, in 4 bytes a row.
 //
-// A row's window reaches back over its last few events. That is hours for a
-// cold row, which needs all the history it can get, and under a minute for a
+// A row's window reaches back over its last few events. That is 5 targets for a
+// cold row, which needs a long history, and a tenth of a target for a
 // hot one, so a row that heats up or cools down is soon seen to.
 type meter struct {
 	tables  []paged[window]
@@ -34,7 +34,7 @@ const (
 const (
 	eventsInWindow = 24
 	shortestWindow = ticksInTarget / 10
-	longestWindow  = ticksInTarget * 12
+	longestWindow  = ticksInTarget * 5
 	// A report of at least trendEvents, and trendFactor times what the row's past
 	// gives for the shortest window, is a trend: most of that past is dropped.
 	trendEvents, trendFactor = 3, 8
