@@ -19,7 +19,7 @@ const module = "github.com/larkfeed/freshet/"
 // replay. They are handed the time and the bytes, and reach for neither.
 var protocol = []string{
 	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/group", "internal/ledger", "internal/partition",
-	"internal/priority", "internal/replica", "internal/row", "internal/rowset", "internal/tally",
+	"internal/priority", "internal/replica", "internal/route", "internal/row", "internal/rowset", "internal/tally",
 }
 
 // eachFile visits the Go files, apart from tests, in and below a folder of the repository.
