@@ -72,6 +72,9 @@ func (s *stage) progress(latest snapshot, result *tally.Result) string {
 		}
 		line += fmt.Sprintf("   backlog %d rows", backlog)
 	}
+	if result.TrainerLag > tally.MostLag {
+		line += fmt.Sprintf("   THE TRAINER FELL %v BEHIND, so this run will not count", result.TrainerLag.Round(time.Second))
+	}
 	if count := result.ViolationCount(); count > 0 {
 		line += fmt.Sprintf("   %d VIOLATIONS, the first: %s", count, result.Violations[0])
 	}

@@ -57,10 +57,12 @@ func (r *Result) ViolationCount() (count int64) {
 	return count
 }
 
+// MostLag is by how much real time the lab may fall behind its own schedule.
+const MostLag = 2 * time.Second
+
 // What a run needs in order to count. The shares leave room for a region that
 // rightly refuses through a long cut.
 const (
-	mostLag            = 2 * time.Second
 	leastPublished     = 0.5
 	leastServed        = 0.5
 	leastServedRegion  = 0.1
@@ -71,7 +73,7 @@ const (
 // refusal break none of the others.
 func (r *Result) CheckTraffic(end time.Duration) {
 	fail := func(format string, args ...any) { r.Violate(Traffic, end, fmt.Sprintf(format, args...)) }
-	if max(r.TrainerLag, r.ReaderLag) > mostLag {
+	if max(r.TrainerLag, r.ReaderLag) > MostLag {
 		fail("the trainer fell %v behind and the readers %v: lower the speed or the size, or use more slices", r.TrainerLag, r.ReaderLag)
 	}
 	if r.RowsPublished == 0 || float64(r.RowsPublished) < leastPublished*float64(r.RowsHandedOver) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/record"
 	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/workload"
 )
 
 const (
@@ -50,16 +51,15 @@ func newOutbox(t *Traffic, publisher Publisher) *outbox {
 	return &outbox{traffic: t, publisher: publisher, inFlight: make([]bool, t.model.Rows()), ready: map[int][]byte{}, held: map[int][]byte{}}
 }
 
-// handOver takes rows and their new values.
-func (o *outbox) handOver(values map[int][]byte, at time.Duration) {
+func (o *outbox) handOver(updates []workload.Update, at time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for row, value := range values {
-		o.traffic.record.HandOver(row, at)
-		if o.inFlight[row] {
-			o.held[row] = value
+	for _, update := range updates {
+		o.traffic.record.HandOver(update.Row, at)
+		if o.inFlight[update.Row] {
+			o.held[update.Row] = update.Value
 		} else {
-			o.ready[row] = value
+			o.ready[update.Row] = update.Value
 		}
 	}
 }

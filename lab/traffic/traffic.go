@@ -49,6 +49,8 @@ type Traffic struct {
 	// start is model time zero. Before it, model time stands still.
 	start atomic.Pointer[time.Time]
 
+	// trainerLag is copied into the result whenever that is used.
+	trainerLag atomic.Int64
 	// named finds a *host by its name.
 	named sync.Map
 
@@ -115,6 +117,7 @@ func (t *Traffic) Peek(look func(*tally.Result)) { t.update(look) }
 func (t *Traffic) update(change func(*tally.Result)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.result.TrainerLag = time.Duration(t.trainerLag.Load())
 	change(t.result)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/workload"
 )
 
 // loadRows is how many rows the first load hands over before it waits for them.
@@ -22,15 +23,14 @@ func (t *Traffic) Load(ctx context.Context) error {
 		return fmt.Errorf("connect the trainer: %w", err)
 	}
 	t.outbox = newOutbox(t, publisher)
-	values := map[int][]byte{}
 	for first := 0; first < t.model.Rows(); first += loadRows {
-		clear(values)
+		var updates []workload.Update
 		for row := first; row < min(first+loadRows, t.model.Rows()); row++ {
 			if value := t.model.Value(row); value != nil {
-				values[row] = value
+				updates = append(updates, workload.Update{Row: row, Value: value})
 			}
 		}
-		t.outbox.handOver(values, 0)
+		t.outbox.handOver(updates, 0)
 		if err := t.outbox.drain(ctx); err != nil {
 			return fmt.Errorf("load the model: %w", err)
 		}
@@ -42,19 +42,16 @@ func (t *Traffic) Load(ctx context.Context) error {
 // train hands over each second's rows at the end of that second. They are dated
 // by the schedule, so a slow trainer makes the figures worse and never better.
 func (t *Traffic) train(ctx context.Context, length time.Duration) {
-	values := map[int][]byte{}
 	var rows int64
-	var lag time.Duration
-	defer t.update(func(r *tally.Result) { r.RowsHandedOver, r.TrainerLag = rows, lag })
+	defer t.update(func(r *tally.Result) { r.RowsHandedOver = rows })
 	for due := time.Second; due <= length; due += time.Second {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		clear(values)
-		t.model.Train(func(row int) { values[row] = t.model.Value(row) })
-		t.outbox.handOver(values, due)
-		rows += int64(len(values))
+		updates := t.model.Train()
+		t.outbox.handOver(updates, due)
+		rows += int64(len(updates))
 		t.outbox.dispatch(ctx)
-		lag = max(lag, t.real(t.now()-due))
+		t.trainerLag.Store(max(t.trainerLag.Load(), int64(t.real(t.now()-due))))
 	}
 }

@@ -36,7 +36,8 @@ type Model struct {
 	populations []*population
 	rows        int
 	wholeRows   int
-	trainer     trainer
+	// second is how long the model has been trained.
+	second int
 	// locks[row % len] guards a row's weights and absence.
 	locks [1024]sync.RWMutex
 }
@@ -69,7 +70,7 @@ func (n *norm) publish() { n.mean.Store(math.Float64bits(n.sum / float64(n.rows)
 // NewModel draws a slice of a model that has size bytes as it is served.
 func NewModel(w *Workload, size int64, seed uint64, slice Slice) (*Model, error) {
 	slice.Count = max(slice.Count, 1)
-	m := &Model{seed: seed, slice: slice, trainer: trainer{dice: newDice(seed), fixed: newDice(seed)}}
+	m := &Model{seed: seed, slice: slice}
 	norms := map[string]*norm{}
 	for _, spec := range w.Populations {
 		table, _ := w.table(spec.Table)

@@ -38,11 +38,17 @@ func draw(t testing.TB, w *Workload, size int64, slice Slice) *Model {
 	return m
 }
 
+func train(m *Model, written func(row int)) {
+	for _, update := range m.Train() {
+		written(update.Row)
+	}
+}
+
 // writesOver trains for so many seconds, and counts in how many each row was written.
 func writesOver(m *Model, seconds int) []int {
 	counts := make([]int, m.Rows())
 	for range seconds {
-		m.Train(func(row int) { counts[row]++ })
+		train(m, func(row int) { counts[row]++ })
 	}
 	return counts
 }
@@ -52,7 +58,7 @@ func churn(m *Model, seconds, windows int) float64 {
 	last := make([]int, m.Rows())
 	changed := 0
 	for second := range seconds * windows {
-		m.Train(func(row int) {
+		train(m, func(row int) {
 			if window := 1 + second/seconds; last[row] != window {
 				last[row] = window
 				changed++
@@ -173,7 +179,7 @@ func TestMixedCreatesAndDeletesInEveryShape(t *testing.T) {
 	}
 	created, deleted, written := 0, 0, map[string]bool{}
 	for range 300 {
-		m.Train(func(row int) {
+		train(m, func(row int) {
 			now := m.Value(row) != nil
 			switch {
 			case !now && !exists[row]:
@@ -232,7 +238,7 @@ func TestTheSeedDecidesEverything(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 20 {
-			m.Train(func(row int) { trace = m.appendValue(trace, row) })
+			train(m, func(row int) { trace = m.appendValue(trace, row) })
 		}
 		return m.appendValue(trace, m.NewAudience("east").Lookup(0)[0])
 	}
@@ -261,7 +267,7 @@ func TestBadFilesAreExplained(t *testing.T) {
 func BenchmarkTrain(b *testing.B) {
 	m, rows := draw(b, load(b, "reference"), 512e6, Slice{}), 0
 	for b.Loop() {
-		m.Train(func(row int) { rows += len(m.Value(row)) / 256 })
+		rows += len(m.Train())
 	}
 	b.ReportMetric(float64(rows)/b.Elapsed().Seconds(), "rows/s")
 }
