@@ -18,6 +18,7 @@ type Decoder struct {
 	first, second []uint64 // other columns
 	rows          []row.Row
 	values        []byte
+	warmer        warmer
 }
 
 // Decode returns all of a block's rows or none. They may alias the block but
@@ -87,6 +88,7 @@ func (d *Decoder) popKinds(t row.Table, bases Bases) error {
 		if len(r.Value) != t.Width() {
 			return ErrBase
 		}
+		d.warmer.warm(r.Value)
 	}
 	coded := counts[fromBase] + counts[fromZero]
 	size := (coded + counts[unchanged]) * t.Width()

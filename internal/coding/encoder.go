@@ -23,6 +23,7 @@ type Encoder struct {
 	changes []*Change
 	kinds   []uint64
 	column  []uint64
+	warmer  warmer
 }
 
 // Append appends a block of the changes to dst, in an order of its own. The
@@ -54,6 +55,12 @@ func (e *Encoder) Append(dst []byte, t row.Table, unordered []Change) []byte {
 // pushValues settles each change's kind, and pushes those that are worth coding.
 func (e *Encoder) pushValues(t row.Table, changes []*Change) {
 	e.kinds = slices.Grow(e.kinds[:0], len(changes))[:len(changes)]
+	for _, c := range changes {
+		if c.Base != nil {
+			e.warmer.warm(c.Base)
+			e.warmer.warm(c.Value)
+		}
+	}
 	e.deltas.Start(&e.stack, t)
 	for i := len(changes) - 1; i >= 0; i-- {
 		switch c := changes[i]; {
