@@ -15,6 +15,7 @@ build: ## Build the commands into bin/
 
 test: ## Run every test, with the race detector
 	go test -race -timeout 30m ./...
+	go test -tags purego ./internal/coding/... ./internal/weight
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms ## Check format, lint, modules, generated code and other platforms
 
