@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -50,13 +51,18 @@ type reign struct {
 func (m *member) resetElection(now time.Duration) {
 	m.term = m.hard.Term
 	m.postpone(now)
-	if m.roster.Seats[0].ID == m.id {
-		m.campaignAt = now // harmless beside a live leader, and it spreads the first leaders evenly
+	if m.roster.Seats[0].ID == m.id && m.hard.Term == founding.Term {
+		m.campaignAt = now // this spreads the first leaders evenly
 	}
 }
 
+// postpone lets the warm members campaign first. A cold leader has no bases and
+// finds its whole backlog due at once, which a full link cannot make up within the bound.
 func (m *member) postpone(now time.Duration) {
 	turn := time.Duration(max(m.roster.seatOf(m.name()), 0)) * seatStagger
+	if !m.condition.Warm {
+		turn += seats * seatStagger
+	}
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
 	m.campaignAt = now + time.Duration(max(m.barren, 1))*leaderSilence + TickEvery + turn + jitter
 }
@@ -151,9 +157,12 @@ func (m *member) keepsUp(id uint64) bool {
 	return progress.State == tracker.StateReplicate && progress.Match >= m.reign.handed
 }
 
-// handBack returns leadership to the first seat, which has just said that it is warm.
+// handBack passes leadership to a voter that has just said that it is warm,
+// if that is the first seat or this member is cold.
 func (m *member) handBack(now time.Duration, id uint64) {
-	if first := m.roster.Seats[0]; m.established() && first.ID == id && first.Voter && now-m.reign.began > settleTime && m.keepsUp(id) {
+	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == id && s.Voter })
+	better := place == 0 || place > 0 && !m.condition.Warm
+	if better && m.established() && now-m.reign.began > settleTime && m.keepsUp(id) {
 		m.raft.TransferLeader(id)
 		m.drive(now)
 	}

@@ -31,6 +31,8 @@ type machine struct {
 	held      int
 	retired   bool
 	woundedAt time.Duration
+	// cold makes its members say that they could lead only at a cost.
+	cold bool
 }
 
 // process is one run of a node, and its group.World.

@@ -87,6 +87,29 @@ func TestLeadersSpreadEvenly(t *testing.T) {
 	})
 }
 
+func TestAWarmMemberLeadsInPreferenceToAColdOne(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.calm = true // so that the logs end alike, and either follower can be elected
+		first, second, third := w.machines[0], w.machines[1], w.machines[2]
+		leads := func(want *machine) func() string {
+			return func() string {
+				if w.leader(0) != want {
+					return want.name + " does not lead"
+				}
+				return ""
+			}
+		}
+		second.cold = true
+		w.run(time.Second)
+		first.keepDown()
+		w.await(2*time.Second, leads(third))
+		second.cold, third.cold = false, true
+		w.await(5*time.Second, leads(second))
+		third.cold, w.calm = false, false
+		first.bringUp()
+	})
+}
+
 func TestEmptyFoldersFoundNothingUntilAllHaveAnswered(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		w.machines[0].keepDown()
