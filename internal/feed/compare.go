@@ -147,6 +147,9 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 		for len(listing) > 0 && listing[0].key < current.Key {
 			onlyTheirs()
 		}
+		if current.Deleted() && current.Version <= f.partition.Rows.Horizon {
+			continue // it may hide a later life and death, so it says no more than absence does
+		}
 		var theirs holding
 		if len(listing) > 0 && listing[0].key == current.Key {
 			theirs, listing = listing[0], listing[1:]

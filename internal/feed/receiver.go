@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/coding"
@@ -89,7 +90,8 @@ func (r *Receiver) start(start *wire.Start) error {
 		return errMalformed
 	}
 	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
-	if rows := r.partition.Rows; rows.Frontier < r.horizon && len(rows.Tables()) != r.tables {
+	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
+	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
 		return errors.New("a table arrived that the sender would not compare")
 	}
 	return nil

@@ -1,0 +1,30 @@
+# Bugs in the feed protocol, and what found them
+
+`internal/simulation` passed its first 300 seeds, which we did not believe. So we planted twelve bugs, one at a time, and
+ran 100 seeds on each. Nine were caught, but a host that skipped its test for restarts was caught by only 4 seeds:
+links inside a site were infinitely fast, so there was hardly a moment in which to be behind. They are now slow in half of the seeds.
+
+## A part-mended relay spread its damage
+
+*Found by* the scenario that plants wrong rows behind good checksums.
+A relay audited its hosts as soon as its first row was mended, and so "mended" their good rows with its remaining bad ones.
+It now waits until its own audit is over. The same reasoning showed that an audit cannot check a waiting row whose base was not kept,
+so it now lasts until those have been sent.
+
+## One receiver's floor was believed of the next
+
+*Found by* reading the code again. 1,000 seeds did not find it.
+A comparison dates an unlisted row at the receiver's frontier. That is a fact about that receiver, but the feed outlives the session. If the relay
+then lost its disk, the row was in neither side's digest, kept its floor, and the new frontier passed a change that the relay lacked.
+The floor is now recorded as the version held, so a receiver that is further behind differs, and is corrected.
+
+Such a hole is filled within moments, and the simulation only sampled rows. It now checks every row whenever a frontier moves after standing still.
+
+## An old tombstone hid a later row
+
+*Found by* that sharper check, in 5 of 1,000 seeds.
+A row is deleted, created again and deleted again. A relay with an old disk has the first tombstone, and catches up by absence, which rightly leaves it alone.
+A host has the row's second life. The relay took the host's row for newer than its own, did nothing, and moved the host's frontier. The deleted row would have been served for ever.
+A tombstone at or below the horizon now counts as absence.
+
+Both of the last two are cases of one mistake: a fact that was true *as of* some version was used as if it were true up to now.
