@@ -21,6 +21,7 @@ type runCommand struct {
 	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. A run needs about 30 times as much memory."`
 	Speed    *float64       `group:"Model" placeholder:"10" help:"Model seconds in a real second."`
 	Seed     *uint64        `group:"Model" placeholder:"1" help:"Decides the model, the traffic and the faults."`
+	ReadRate *float64       `group:"Model" placeholder:"N" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
 	WarmUp   *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
 	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 
@@ -72,6 +73,7 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.Size, c.Size)
 	assign(&s.Speed, c.Speed)
 	assign(&s.Seed, c.Seed)
+	assign(&s.ReadRate, c.ReadRate)
 	assign(&s.WarmUp, c.WarmUp)
 	assign(&s.Measure, c.Measure)
 	assign(&s.System, c.System)

@@ -16,6 +16,8 @@ type Setting struct {
 	Size     Size    `json:"size_bytes"`
 	Speed    float64 `json:"speed"` // model seconds in a real second
 	Seed     uint64  `json:"seed"`
+	// ReadRate is the rows that a region looks up in a model second. Zero is one for each 200 rows of the model.
+	ReadRate float64 `json:"read_rate,omitempty" yaml:"read_rate"`
 	WarmUp   Span    `json:"warm_up" yaml:"warm_up"`
 	Measure  Span    `json:"measure"`
 

@@ -110,7 +110,7 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err := s.buildNetwork(); err != nil {
 		return err
 	}
-	options := traffic.Options{Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed}
+	options := traffic.Options{Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, ReadRate: s.ReadRate}
 	if s.System == scenario.Redis {
 		return s.startRedis(ctx, options)
 	}

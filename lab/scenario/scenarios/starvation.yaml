@@ -3,7 +3,7 @@ about: >-
   and are hardly read. They must meet the bound, and their error must not grow. Then the budget falls to a
   tenth: a warning must come first, hosts must refuse in time, and they must return by themselves.
 workload: starvation
-size: 128MB
+size: 32MB
 speed: 30
 measure: 8h
 concerned: "*"
