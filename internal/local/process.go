@@ -50,6 +50,9 @@ func (p *Process) Start() error {
 	return nil
 }
 
+// ID returns the system's number for the process, which must be running.
+func (p *Process) ID() int { return p.command.Process.Pid }
+
 // Signal sends a signal to the process, which must have been started.
 func (p *Process) Signal(signal syscall.Signal) error { return p.command.Process.Signal(signal) }
 

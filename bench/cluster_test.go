@@ -1,0 +1,239 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+const (
+	unlimited = config.Rate(100e9)
+	patience  = 10 * time.Minute
+	// lookupsPerSecond is for each region, in real time.
+	lookupsPerSecond = 1000
+)
+
+// plan is a run of real processes on one table.
+type plan struct {
+	workload *workload.Workload
+	bytes    int64
+	speed    float64
+	regions  []string
+	budget   config.Rate
+	settings string
+}
+
+// cluster is three origin nodes, and in each region two relays and a host.
+type cluster struct {
+	*local.Cluster
+	plan
+	b         *testing.B
+	table     string
+	model     *workload.Model
+	publisher *client.Publisher
+	audiences []*workload.Audience // by host
+	published fingerprints
+	// trained is the model's time, and rows how many it has published since the load.
+	trained time.Duration
+	rows    int
+	refused atomic.Int64
+}
+
+// load starts a cluster, and returns once its hosts hold the model and its budgets bind.
+func load(b *testing.B, p plan) *cluster {
+	table := p.workload.Tables[0]
+	c := &cluster{plan: p, b: b, table: table.Name, published: make(fingerprints, 1<<26)}
+	var err error
+	c.Cluster, err = local.Start(local.Plan{
+		Binary: binary(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: 1, Budget: unlimited,
+		Settings: fmt.Sprintf("cluster: bench\nstaleness: {target: %v, bound: %v}\ntables: [{name: %s, format: %s, dimension: %d}]\n%s",
+			c.real(10*time.Minute), c.real(15*time.Minute), table.Name, table.Format, table.Dimension, p.settings),
+	})
+	must(b, err)
+	b.Cleanup(c.Stop)
+	c.model, err = workload.NewModel(p.workload, p.bytes, 1, workload.Slice{})
+	must(b, err)
+	for _, host := range c.Hosts {
+		c.audiences = append(c.audiences, c.model.NewAudience(host.Region))
+	}
+	c.publisher, err = client.NewPublisher(b.Context(), local.Addresses(c.Origins), "bench")
+	must(b, err)
+	b.Cleanup(func() { c.publisher.Close() })
+	c.publishAll()
+	c.converge()
+	c.setBudgets(p.budget)
+	return c
+}
+
+func (c *cluster) real(model time.Duration) time.Duration {
+	return time.Duration(float64(model) / c.speed)
+}
+
+func (c *cluster) setBudgets(budget config.Rate) {
+	for _, region := range c.regions {
+		must(c.b, c.SetBudget(c.b.Context(), region, budget))
+	}
+}
+
+func (c *cluster) batch(updates []workload.Update) client.Batch {
+	batch := client.Batch{Table: c.table}
+	for _, update := range updates {
+		_, id := c.model.Name(update.Row)
+		batch.IDs, batch.Values = append(batch.IDs, id), append(batch.Values, update.Value...)
+		c.published.add(id, update.Value)
+	}
+	return batch
+}
+
+func (c *cluster) publishAll() {
+	const writers, batchRows = 4, 1 << 15
+	var tasks errgroup.Group
+	tasks.SetLimit(writers)
+	for first := 0; first < c.model.Rows(); first += batchRows {
+		tasks.Go(func() error {
+			var updates []workload.Update
+			for row := first; row < min(first+batchRows, c.model.Rows()); row++ {
+				updates = append(updates, workload.Update{Row: row, Value: c.model.Value(row)})
+			}
+			_, err := c.publisher.Publish(c.b.Context(), c.batch(updates))
+			return err
+		})
+	}
+	must(c.b, tasks.Wait())
+}
+
+// run trains for a span of model time, while every host is read.
+func (c *cluster) run(span time.Duration, eachMinute func()) {
+	ctx, stop := context.WithCancel(c.b.Context())
+	defer stop()
+	var readers, writers errgroup.Group
+	for i, host := range c.Hosts {
+		now := c.trained
+		readers.Go(func() error { return c.read(ctx, host, c.audiences[i], now) })
+	}
+	for began, from := time.Now(), c.trained; c.trained < from+span; c.trained += time.Second {
+		batch := c.batch(c.model.Train())
+		time.Sleep(time.Until(began.Add(c.real(c.trained - from))))
+		receipt, err := c.publisher.Submit(ctx, batch)
+		must(c.b, err)
+		writers.Go(func() error { _, err := receipt.Wait(); return err })
+		if c.rows += len(batch.IDs); c.trained%time.Minute == 0 {
+			eachMinute()
+		}
+	}
+	must(c.b, writers.Wait())
+	stop()
+	must(c.b, cmp.Or(readers.Wait(), c.Err()))
+}
+
+// read looks rows up until ctx ends, and fails on a value that was never published.
+func (c *cluster) read(ctx context.Context, process *local.Process, audience *workload.Audience, now time.Duration) error {
+	const together = 10 // lookups in one call
+	host, err := client.DialHost(ctx, process.Address)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	for range time.Tick(together * time.Second / lookupsPerSecond) {
+		var ids []uint64
+		for range together {
+			for _, row := range audience.Lookup(now) {
+				_, id := c.model.Name(row)
+				ids = append(ids, id)
+			}
+		}
+		rows, err := host.Lookup(ctx, c.table, ids)
+		if _, refused := errors.AsType[*client.NotReadyError](err); refused {
+			c.refused.Add(1)
+			continue
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		for i, id := range ids {
+			if !c.published.has(id, rows.Value(i)) {
+				return fmt.Errorf("%s answered for id %d with a value that was never published", process.Name, id)
+			}
+		}
+	}
+	return nil
+}
+
+// converge lifts the budgets, and waits until every host holds exactly the model.
+func (c *cluster) converge() {
+	c.setBudgets(unlimited)
+	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	defer cancel()
+	var tasks errgroup.Group
+	for _, host := range c.Hosts {
+		tasks.Go(func() error { return c.Await(ctx, func() error { return c.compare(ctx, host) }) })
+	}
+	must(c.b, tasks.Wait())
+}
+
+func (c *cluster) compare(ctx context.Context, process *local.Process) error {
+	host, err := client.DialHost(ctx, process.Address)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	held := 0
+	for page, err := range host.Scan(ctx, c.table) {
+		if err != nil {
+			return err
+		}
+		for i, id := range page.IDs {
+			if row, owner := c.model.Find(c.table, id); owner != workload.Own || !bytes.Equal(page.Value(i), c.model.Value(row)) {
+				return fmt.Errorf("%s does not hold the last value of id %d", process.Name, id)
+			}
+		}
+		held += len(page.IDs)
+	}
+	if held != c.model.Rows() {
+		return fmt.Errorf("%s holds %d of %d rows", process.Name, held, c.model.Rows())
+	}
+	return nil
+}
+
+func (c *cluster) allRelays() (relays []*local.Process) {
+	for _, region := range c.regions {
+		relays = slices.Concat(relays, c.Relays[region])
+	}
+	return relays
+}
+
+// fingerprints has a bit for each value published. Under a tenth are ever set,
+// so it catches at least nine in ten wrong answers, and accuses no right one.
+type fingerprints []atomic.Uint32
+
+func (f fingerprints) place(id uint64, value []byte) (*atomic.Uint32, uint32) {
+	hash := xxh3.HashSeed(value, id)
+	return &f[hash/32%uint64(len(f))], 1 << (hash % 32)
+}
+
+func (f fingerprints) add(id uint64, value []byte) {
+	word, bit := f.place(id, value)
+	word.Or(bit)
+}
+
+func (f fingerprints) has(id uint64, value []byte) bool {
+	word, bit := f.place(id, value)
+	return word.Load()&bit != 0
+}

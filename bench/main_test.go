@@ -1,0 +1,34 @@
+// Package bench measures what a row costs: CPU, memory, disk and link. Each
+// benchmark is one long run that checks its answers; docs/cost.md has the figures.
+package bench
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+var (
+	program = flag.String("freshet", "", "a freshet program to measure, in place of building one")
+	size    = flag.Int64("size", 1024, "the reference model's size in MB; a run needs 20 times as much memory")
+	speed   = flag.Float64("speed", 60, "model seconds in a real second")
+)
+
+func must(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func binary(b *testing.B) string {
+	if *program != "" {
+		return *program
+	}
+	path := filepath.Join(b.TempDir(), "freshet")
+	if output, err := exec.Command("go", "build", "-o", path, "../cmd/freshet").CombinedOutput(); err != nil {
+		b.Fatalf("build freshet: %v\n%s", err, output)
+	}
+	return path
+}

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+// reference is the reference workload, with its budget of 2.5% of the model a minute.
+func reference(b *testing.B) plan {
+	w, err := workload.Load("reference")
+	must(b, err)
+	bytes := *size * 1e6
+	return plan{
+		workload: w, bytes: bytes, speed: *speed, regions: []string{"a", "b", "c", "d"},
+		budget: config.Rate(8 * 0.025 * float64(bytes) / 60 * *speed),
+	}
+}
+
+// BenchmarkSteady is the reference workload, fast enough that idle cost hardly counts.
+func BenchmarkSteady(b *testing.B) {
+	c := load(b, reference(b))
+	c.run(15*time.Minute, func() {})
+	c.measure(25 * time.Minute)
+	c.converge()
+}
+
+// BenchmarkCut stops every relay for half an hour of the model's time, with a
+// quarter of the model's size allowed for bases.
+func BenchmarkCut(b *testing.B) {
+	p := reference(b)
+	p.settings = fmt.Sprintf("feeds: {base_memory: %dMB}", *size/4)
+	c := load(b, p)
+	c.run(10*time.Minute, func() {})
+	signal := func(signal syscall.Signal) {
+		for _, relay := range c.allRelays() {
+			must(b, relay.Signal(signal))
+		}
+	}
+	signal(syscall.SIGSTOP)
+	c.measure(30 * time.Minute)
+	signal(syscall.SIGCONT)
+	c.converge()
+}
+
+// BenchmarkGrowth puts the same load on a small table and a large one. Rows have
+// 16 bytes and the link has room for all, so a row's cost is mostly that of finding it.
+func BenchmarkGrowth(b *testing.B) {
+	const rowBytes, rowsInBatch = 16, 8000
+	for _, millions := range []int64{1, 10, 100} {
+		b.Run(fmt.Sprintf("%dM", millions), func(b *testing.B) {
+			p := reference(b)
+			p.bytes, p.regions, p.budget = millions*1e6*rowBytes, p.regions[:1], unlimited
+			p.workload.Tables[0].Dimension = rowBytes / 2
+			writes := &p.workload.Populations[0].Writes
+			writes.Changed, writes.Within = rowsInBatch/float64(millions*1e6), time.Second
+			c := load(b, p)
+			c.run(5*time.Minute, func() {})
+			c.measure(15 * time.Minute)
+			c.converge()
+		})
+	}
+}
