@@ -31,8 +31,9 @@ The log gives the order for free: a note is applied after the version that it na
 before its note was applied loses its base on the followers, which happens only to the hottest rows.
 The price is that each member, not only the leader, spends the memory and time of the feeds.
 
-A member that has just restarted has no beliefs, so it does not ask for its leadership back until the regions'
-frontiers have passed its start (`Copy.Warm`). If all three restart, the bases are lost.
+At first beliefs lived only in memory, on the guess that all three members rarely restart together. The lab's `origin-faults`
+showed the price when they do: 38% of lookups were late or refused. Beliefs and bases are now in the origin's checkpoints, and replaying
+the log, notes included, brings them up to date. A replayed row has no time of its own, so it is dated from the age of the region's frontier.
 
 ## The frontier does not depend on the order
 

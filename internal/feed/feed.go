@@ -27,6 +27,7 @@ type Feed struct {
 	// strangers is the newest version at which the receiver listed a row that we did not have yet.
 	strangers row.Version
 	sender    *Sender
+	dating    dating
 	// deliveries is what the next note will say; see TakeDeliveries.
 	deliveries []byte
 	noted      bool
@@ -51,18 +52,20 @@ func (p *Partition) NewFeed(options Options) *Feed {
 // Imitate starts a new feed from another's belief, bases included. It suits a
 // receiver that until now was fed by the other's.
 func (f *Feed) Imitate(now time.Duration, other *Feed) {
-	p := f.partition
 	for _, entry := range other.backlog.lacks {
-		if entry.bytes == 0 {
-			continue
+		if entry.bytes > 0 {
+			f.adopt(now, entry)
 		}
-		if entry.base != 0 && !p.bases.retain(entry.ref.Table, entry.base) {
-			entry.base = 0
-		}
-		c := change{table: p.table(entry.ref).ID(), ref: entry.ref, new: p.row(entry.ref)}
-		c.Born, entry.bytes = p.Timeline.AsOf(entry.floor), 0
-		f.schedule(now, f.add(entry), f.measure(&c, entry.base))
 	}
+}
+
+// adopt adds an entry that was made elsewhere, and shares its base.
+func (f *Feed) adopt(now time.Duration, entry lack) {
+	if entry.base != 0 && !f.partition.bases.retain(entry.ref.Table, entry.base) {
+		entry.base = 0
+	}
+	entry.bytes = 0
+	f.reschedule(now, f.add(entry))
 }
 
 // Close stops the feed and frees its bases.
@@ -209,7 +212,7 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	// A floor above held rests on this receiver's frontier. Recording it as held
 	// makes a receiver with a lower one differ in its comparison, and lose it.
 	ticket := f.add(lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
-	f.schedule(now, ticket, priority.Item{Ref: ref, Born: f.partition.Timeline.AsOf(floor), Bytes: rawBytes(current)})
+	f.schedule(now, ticket, priority.Item{Ref: ref, Born: f.born(floor), Bytes: rawBytes(current)})
 }
 
 // catchUp corrects a belief that is older than the receiver's own frontier.

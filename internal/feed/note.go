@@ -44,9 +44,14 @@ func (f *Feed) ApplyDeliveries(now time.Duration, deliveries []byte) {
 		if table == nil {
 			continue
 		}
-		if slot, present := table.Find(row.Key(binary.LittleEndian.Uint64(deliveries[8:]))); present {
-			held := holding{version: row.Version(binary.LittleEndian.Uint64(deliveries[16:]))}
-			f.believe(now, refOf(table, slot), held, 0)
+		slot, present := table.Find(row.Key(binary.LittleEndian.Uint64(deliveries[8:])))
+		if !present {
+			continue
+		}
+		ref, version := refOf(table, slot), row.Version(binary.LittleEndian.Uint64(deliveries[16:]))
+		// A backlog that came from a snapshot may be newer than the notes replayed over it.
+		if ticket, waiting := f.backlog.find(ref); !waiting || f.backlog.lacks[ticket].held < version {
+			f.believe(now, ref, holding{version: version}, 0)
 		}
 	}
 }

@@ -49,8 +49,9 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 			return nil, err
 		}
 	}
-	f.ahead = nil
+	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
 	f.catchUp(now, theirs)
+	f.redate(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon)}
 	f.sender = &Sender{
 		feed:      f,

@@ -25,16 +25,14 @@ type Copy struct {
 	// relays names the region's relays of this partition. It is empty on an origin.
 	relays []string
 
-	mu        sync.RWMutex
-	closed    bool
-	partition *feed.Partition
-	outbound  []*outbound
-	inbound   []*inbound
-	// regions is the feeds to other sites. They outlive their sessions.
-	regions []*regionFeed
+	mu       sync.RWMutex
+	closed   bool
+	outbound []*outbound
+	inbound  []*inbound
 	// audits counts the audits of this copy that have finished.
 	audits int
 
+	contents
 	leadership
 	readiness
 	sources
@@ -52,21 +50,32 @@ func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
 	c.retryAt = map[*Peer]time.Duration{}
 	c.lookups = newLookups(options.Self.Incarnation + uint64(id))
 	c.nextAudit = now + options.AuditEvery
-	const marksPerTarget = 200
-	c.install(now, rowset.New(), frontier.NewTimeline(options.Target/marksPerTarget))
+	c.install(now, c.newContents(rowset.New()))
 	return c
 }
 
-// install makes rows the copy's contents, with no sessions and no beliefs.
-func (c *Copy) install(now time.Duration, rows *rowset.Set, timeline *frontier.Timeline) {
+// contents is the part of a copy that loading a snapshot replaces.
+type contents struct {
+	partition *feed.Partition
+	// regions is the feeds to other sites. They outlive their sessions.
+	regions []*regionFeed
+}
+
+// newContents needs no lock.
+func (c *Copy) newContents(rows *rowset.Set) contents {
+	const marksPerTarget = 200
+	timeline := frontier.NewTimeline(c.options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.options.Target, c.options.Bound)
-	c.partition = feed.NewPartition(rows, timeline, planner, &c.node.memory)
-	c.regions, c.upkeep = nil, upkeep{}
-	c.trackedFrom, c.trackedSince = rows.Frontier, now
-	c.applyWeights()
+	made := contents{partition: feed.NewPartition(rows, timeline, planner, &c.node.memory)}
 	for _, site := range c.options.Regions {
-		c.addRegion(site)
+		made.addRegion(site, c.options).trackedFrom = rows.Frontier
 	}
+	return made
+}
+
+func (c *Copy) install(now time.Duration, made contents) {
+	c.contents, c.upkeep, c.trackedSince = made, upkeep{}, now
+	c.applyWeights()
 }
 
 // uninstall ends every session and frees the contents.

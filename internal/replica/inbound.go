@@ -30,6 +30,9 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.partition.Subscribe()
 	request.Preferred = c.preferred()
+	if age := c.age(now, c.partition.Rows.Frontier); age != UnknownAge {
+		request.AgeMs = uint64(age/time.Millisecond) + 1
+	}
 	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
 	c.inbound = append(c.inbound, in)
 	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})

@@ -15,8 +15,7 @@ import (
 // leadership is the state of an origin's copy.
 type leadership struct {
 	leading bool
-	// The feeds have seen every change since this version, and this time.
-	trackedFrom  row.Version
+	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
 	nextAudit    time.Duration
@@ -31,6 +30,9 @@ type Write struct {
 	Importance float32
 }
 
+// lagging is how long after its last confirmation a member takes itself to be behind.
+const lagging = 2 * time.Second
+
 // Commit applies the partition's part of a published version, which may be
 // no writes at all. Versions come in order. Applying one again does nothing.
 func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
@@ -40,8 +42,12 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 	if c.closed || version <= rows.Frontier {
 		return
 	}
+	born := now
+	if asOf := c.asOf(); now-asOf > lagging {
+		born = asOf // the entry is being applied late, and its deadline began when it was published
+	}
 	for _, write := range writes {
-		arrival := feed.Arrival{Now: now, Born: now, Importance: write.Importance}
+		arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance}
 		c.partition.Merge(rows.Table(write.Table), row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
 	}
 	rows.Frontier = version
@@ -118,7 +124,7 @@ func (c *Copy) Warm(now time.Duration) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return now-c.trackedSince > c.bound() ||
-		!slices.ContainsFunc(c.regions, func(region *regionFeed) bool { return region.noted < c.trackedFrom })
+		!slices.ContainsFunc(c.regions, func(region *regionFeed) bool { return region.noted < region.trackedFrom })
 }
 
 func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {

@@ -18,6 +18,8 @@ type regionFeed struct {
 	// On an origin: the frontier in the leader's last note, and whether to write another.
 	noted   row.Version
 	noteDue bool
+	// trackedFrom: the feed has seen every change above this version.
+	trackedFrom row.Version
 
 	// On a relay: how long to keep the feed without a session, and when that runs out.
 	keep    patience
@@ -34,12 +36,12 @@ const (
 	keepThroughCut patience = 60
 )
 
-func (c *Copy) region(site string) *regionFeed {
+func (c *contents) region(site string) *regionFeed {
 	return first(c.regions, func(region *regionFeed) bool { return region.site == site })
 }
 
-func (c *Copy) addRegion(site string) *regionFeed {
-	options := feed.Options{Policy: c.options.Policy, Delta: c.options.Delta, Noted: c.options.Self.Role == Origin}
+func (c *contents) addRegion(site string, node *Options) *regionFeed {
+	options := feed.Options{Policy: node.Policy, Delta: node.Delta, Noted: node.Self.Role == Origin}
 	region := &regionFeed{site: site, feed: c.partition.NewFeed(options)}
 	c.regions = append(c.regions, region)
 	return region
@@ -60,7 +62,7 @@ func (c *Copy) regionFor(now time.Duration, site string, frontier row.Version) *
 			nearest, best = other.feed, d
 		}
 	}
-	region := c.addRegion(site)
+	region := c.addRegion(site, c.options)
 	if nearest != nil {
 		region.feed.Imitate(now, nearest)
 	}

@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"errors"
-	"io"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/rowset"
 )
 
 // upkeep is what a copy knows of its disk, and the sweep of tombstones that this allows.
@@ -20,15 +17,6 @@ type upkeep struct {
 	sweepTable int
 	sweepKeys  row.Range
 	nextSweep  time.Duration
-}
-
-// Save writes a snapshot while rows go on changing, and returns its frontier.
-func (c *Copy) Save(w io.Writer) (row.Version, error) {
-	c.mu.Lock()
-	rows := c.partition.Rows
-	c.saving = c.partition.Changed
-	c.mu.Unlock()
-	return rows.Save(w, c.mu.RLocker())
 }
 
 // Saved says that the last snapshot, which had this frontier, is durable.
@@ -48,24 +36,6 @@ func (c *Copy) Unsaved() (changed, held int64) {
 		changed = max(changed, 1) // a tombstone may be waiting for the frontier alone to be saved
 	}
 	return changed, held
-}
-
-// Load replaces the contents with a snapshot, if all of it can be read.
-// A relay or host may do so only before it connects to any peer.
-func (c *Copy) Load(now time.Duration, r io.Reader) error {
-	rows, err := rowset.Load(r)
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed {
-		rows.Close()
-		return errors.New("the partition is no longer held")
-	}
-	c.uninstall()
-	c.install(now, rows, c.partition.Timeline)
-	return nil
 }
 
 // sweptRows is about how many rows a sweep looks at in one tick.

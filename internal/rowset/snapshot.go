@@ -1,7 +1,6 @@
 package rowset
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,9 +79,9 @@ func appendRun(run []byte, table *Table, first row.Key) (_ []byte, next row.Key,
 	return run, next, more
 }
 
-// Load reads a snapshot, to the end of r, into a new set.
+// Load reads a snapshot into a new set, and leaves what follows it in r.
 func Load(r io.Reader) (*Set, error) {
-	in := loader{reader: bufio.NewReaderSize(r, 64<<10), set: New()}
+	in := loader{reader: r, set: New()}
 	if err := in.load(); err != nil {
 		in.set.Close()
 		return nil, fmt.Errorf("read a partition's snapshot: %w", err)
@@ -91,7 +90,7 @@ func Load(r io.Reader) (*Set, error) {
 }
 
 type loader struct {
-	reader *bufio.Reader
+	reader io.Reader
 	set    *Set
 	buffer []byte
 	// err is the first failure. After it, reads return zeros.
@@ -112,9 +111,6 @@ func (l *loader) load() error {
 	l.set.Horizon = row.Version(l.word())
 	if l.err != nil {
 		return l.err
-	}
-	if _, err := l.reader.ReadByte(); err != io.EOF {
-		return errors.Join(errors.New("it does not end after its last row"), err)
 	}
 	if l.set.Horizon > l.set.Frontier {
 		return errors.New("its horizon is above its frontier")

@@ -54,9 +54,6 @@ func TestOnlyAWholeSnapshotLoads(t *testing.T) {
 			t.Fatalf("the first %d of %d bytes load", length, len(snapshot))
 		}
 	}
-	if _, err := Load(bytes.NewReader(append(snapshot, 0))); err == nil {
-		t.Error("a snapshot with a byte too many loads")
-	}
 }
 
 func FuzzLoad(f *testing.F) {

@@ -447,7 +447,9 @@ type Subscribe struct {
 	Marked uint64   `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
 	Tables []uint64 `protobuf:"fixed64,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	// Whether this relay displaces its sibling as the region's receiver.
-	Preferred     bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
+	Preferred bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
+	// The frontier's proved age, or zero if there is no proof. It is a hint, for deadlines.
+	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +510,13 @@ func (x *Subscribe) GetPreferred() bool {
 		return x.Preferred
 	}
 	return false
+}
+
+func (x *Subscribe) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type Unsubscribe struct {
@@ -1473,6 +1482,153 @@ func (x *Delivery) GetRows() []byte {
 	return nil
 }
 
+// Backlog is part of what a region lacked, in an origin's snapshot.
+type Backlog struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The feed had seen every change above this version.
+	TrackedFrom   uint64  `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
+	Lacks         []*Lack `protobuf:"bytes,3,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Backlog) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Backlog) GetTrackedFrom() uint64 {
+	if x != nil {
+		return x.TrackedFrom
+	}
+	return 0
+}
+
+func (x *Backlog) GetLacks() []*Lack {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+type Lack struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Table       uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key         uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	Floor       uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	Held        uint64                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	HeldDeleted bool                   `protobuf:"varint,5,opt,name=held_deleted,json=heldDeleted,proto3" json:"held_deleted,omitempty"`
+	// Left out if an earlier region has the same one.
+	Base          []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lack) Reset() {
+	*x = Lack{}
+	mi := &file_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lack) ProtoMessage() {}
+
+func (x *Lack) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lack.ProtoReflect.Descriptor instead.
+func (*Lack) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Lack) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Lack) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Lack) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Lack) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Lack) GetHeldDeleted() bool {
+	if x != nil {
+		return x.HeldDeleted
+	}
+	return false
+}
+
+func (x *Lack) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 var File_wire_proto protoreflect.FileDescriptor
 
 const file_wire_proto_rawDesc = "" +
@@ -1506,12 +1662,13 @@ const file_wire_proto_rawDesc = "" +
 	"\bprogress\x18\f \x01(\v2\x16.freshet.wire.ProgressH\x00R\bprogress\x121\n" +
 	"\aaudited\x18\r \x01(\v2\x15.freshet.wire.AuditedH\x00R\aaudited\x12%\n" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03endB\x06\n" +
-	"\x04body\"u\n" +
+	"\x04body\"\x8c\x01\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
-	"\tpreferred\x18\x04 \x01(\bR\tpreferred\"\r\n" +
+	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\r\n" +
 	"\vUnsubscribe\"=\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
@@ -1579,7 +1736,18 @@ const file_wire_proto_rawDesc = "" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rowsB+Z)github.com/larkfeed/freshet/internal/wireb\x06proto3"
+	"\x04rows\x18\x03 \x01(\fR\x04rows\"n\n" +
+	"\aBacklog\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
+	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12(\n" +
+	"\x05lacks\x18\x03 \x03(\v2\x12.freshet.wire.LackR\x05lacks\"\x8f\x01\n" +
+	"\x04Lack\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
+	"\fheld_deleted\x18\x05 \x01(\bR\vheldDeleted\x12\x12\n" +
+	"\x04base\x18\x06 \x01(\fR\x04baseB+Z)github.com/larkfeed/freshet/internal/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -1593,7 +1761,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Offer)(nil),       // 1: freshet.wire.Offer
@@ -1614,6 +1782,8 @@ var file_wire_proto_goTypes = []any{
 	(*Reads)(nil),       // 16: freshet.wire.Reads
 	(*Note)(nil),        // 17: freshet.wire.Note
 	(*Delivery)(nil),    // 18: freshet.wire.Delivery
+	(*Backlog)(nil),     // 19: freshet.wire.Backlog
+	(*Lack)(nil),        // 20: freshet.wire.Lack
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -1634,11 +1804,12 @@ var file_wire_proto_depIdxs = []int32{
 	10, // 15: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
 	10, // 16: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
 	18, // 17: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 18: freshet.wire.Backlog.lacks:type_name -> freshet.wire.Lack
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1666,7 +1837,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

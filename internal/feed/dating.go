@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// A deadline counts from when the row's floor was current. A node that has
+// restarted has no marks for that time, but its receiver knows the age of its
+// own frontier, and versions rise about evenly with time. So floors are dated
+// along a line from that frontier to ours. The guess only orders rows; it proves nothing.
+type dating struct{ from, to frontier.Mark }
+
+func newDating(now time.Duration, ours row.Version, request *wire.Subscribe) dating {
+	if request.AgeMs == 0 {
+		return dating{}
+	}
+	return dating{
+		from: frontier.Mark{Version: row.Version(request.Frontier), AsOf: frontier.Anchor(request.AgeMs, now)},
+		to:   frontier.Mark{Version: ours, AsOf: now},
+	}
+}
+
+// born returns when a receiver at a floor began to lack changes, or frontier.Never.
+func (f *Feed) born(floor row.Version) time.Duration {
+	from, to := f.dating.from, f.dating.to
+	if proved := f.partition.Timeline.AsOf(floor); proved != frontier.Never || floor < from.Version || to.Version <= from.Version {
+		return proved
+	}
+	along := min(1, float64(floor-from.Version)/float64(to.Version-from.Version))
+	return from.AsOf + time.Duration(along*float64(to.AsOf-from.AsOf))
+}
+
+// redate gives deadlines to the waiting rows that are older than all of our marks.
+func (f *Feed) redate(now time.Duration) {
+	undated := func(floor row.Version) bool { return f.partition.Timeline.AsOf(floor) == frontier.Never }
+	if !undated(f.Frontier()) {
+		return
+	}
+	for ticket, entry := range f.backlog.lacks {
+		if entry.bytes > 0 && undated(entry.floor) {
+			f.queue.Remove(priority.Ticket(ticket))
+			f.reschedule(now, priority.Ticket(ticket))
+		}
+	}
+}
+
+// reschedule queues a row of the backlog from what the backlog knows of it.
+func (f *Feed) reschedule(now time.Duration, ticket priority.Ticket) {
+	p, entry := f.partition, f.backlog.lacks[ticket]
+	current := p.row(entry.ref)
+	c := change{Arrival: Arrival{Born: f.born(entry.floor)}, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}
+	f.schedule(now, ticket, f.measure(&c, entry.base))
+}

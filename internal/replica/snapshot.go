@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// A copy's snapshot is its rows, followed on an origin by wire.Backlog messages.
+
+// Save writes a snapshot while rows go on changing, and returns its frontier.
+func (c *Copy) Save(w io.Writer) (row.Version, error) {
+	c.mu.Lock()
+	rows := c.partition.Rows
+	var regions []*regionFeed
+	if c.options.Self.Role == Origin {
+		regions = slices.Clone(c.regions)
+	}
+	c.saving = c.partition.Changed
+	c.mu.Unlock()
+	frontier, err := rows.Save(w, c.mu.RLocker())
+	for _, region := range regions {
+		if err == nil {
+			err = c.saveBacklog(w, region)
+		}
+	}
+	return frontier, err
+}
+
+func (c *Copy) saveBacklog(w io.Writer, region *regionFeed) error {
+	for next := 0; ; {
+		c.mu.RLock()
+		backlog := &wire.Backlog{Region: region.site, TrackedFrom: uint64(region.trackedFrom)}
+		backlog.Lacks, next = region.feed.SaveBacklog(next)
+		c.mu.RUnlock()
+		if _, err := protodelim.MarshalTo(w, backlog); err != nil || len(backlog.Lacks) == 0 {
+			return err
+		}
+	}
+}
+
+// Load replaces the contents with a snapshot, if all of it can be read.
+// A relay or host may do so only before it connects to any peer.
+func (c *Copy) Load(now time.Duration, from io.Reader) error {
+	r := bufio.NewReaderSize(from, 64<<10)
+	rows, err := rowset.Load(r)
+	if err != nil {
+		return err
+	}
+	loaded := c.newContents(rows)
+	err = loaded.loadBacklogs(now, r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.closed {
+		err = errors.New("the partition is no longer held")
+	}
+	if err != nil {
+		loaded.partition.Close()
+		return err
+	}
+	c.uninstall()
+	c.install(now, loaded)
+	return nil
+}
+
+func (c *contents) loadBacklogs(now time.Duration, r *bufio.Reader) error {
+	for {
+		var backlog wire.Backlog
+		switch err := protodelim.UnmarshalFrom(r, &backlog); {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return fmt.Errorf("read a partition's backlog: %w", err)
+		}
+		if region := c.region(backlog.Region); region != nil {
+			region.trackedFrom = row.Version(backlog.TrackedFrom)
+			region.feed.LoadBacklog(now, backlog.Lacks)
+		}
+	}
+}
