@@ -86,9 +86,7 @@ func (r *review) reviewUsage() {
 	var hosts, origin int64
 	for _, s := range snapshots {
 		hosts = max(hosts, s.total(scenario.Host).Resident)
-		for _, usage := range s.usage[scenario.Origin] {
-			origin = max(origin, usage.Resident)
-		}
+		origin = max(origin, s.largest(scenario.Origin))
 	}
 	if hosts == 0 {
 		return // there is no /proc

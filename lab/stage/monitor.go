@@ -33,6 +33,14 @@ func (s snapshot) total(role scenario.Role) (sum process.Usage) {
 	return sum
 }
 
+// largest returns the most memory that one server of a role had.
+func (s snapshot) largest(role scenario.Role) (resident int64) {
+	for _, usage := range s.usage[role] {
+		resident = max(resident, usage.Resident)
+	}
+	return resident
+}
+
 func (s *stage) monitor(ctx context.Context) {
 	for shown := time.Now(); ctx.Err() == nil; sleep(ctx, snapshotEvery) {
 		latest := snapshot{usage: map[scenario.Role][]process.Usage{}}

@@ -36,6 +36,7 @@ func (r *review) reviewFaults() {
 		usual := r.meanStaleness(others, began-calmBefore, began)
 		worst := max(r.meanStaleness(others, began, recovered), r.meanStaleness(others, ended, max(recovered, ended+calmBefore)))
 		r.set("others_rise", worst/usual-1)
+		r.set("others_rise_s", worst-usual)
 		if r.shaped {
 			r.set("extra_bytes_share", (r.meanInflow(concerned, began)-r.meanInflow(others, began))/float64(r.Size))
 		}
@@ -105,14 +106,13 @@ func (r *review) meanInflow(regions []string, from time.Duration) float64 {
 }
 
 func (r *review) reviewOrigin(began time.Duration) {
-	snapshots := r.snapshotsBetween(began, tally.Forever)
-	var growth int64
-	for _, s := range snapshots {
-		for i, usage := range s.usage[scenario.Origin] {
-			if before := snapshots[0].usage[scenario.Origin][i].Resident; before > 0 {
-				growth = max(growth, usage.Resident-before)
-				r.set("origin_memory_growth", float64(growth)/float64(r.Size))
-			}
+	var before, growth int64
+	for _, s := range r.snapshots {
+		if s.at < began {
+			before = s.largest(scenario.Origin)
+		} else if before > 0 {
+			growth = max(growth, s.largest(scenario.Origin)-before)
+			r.set("origin_memory_growth", float64(growth)/float64(r.Size))
 		}
 		if s.status != nil {
 			r.set("origin_members_missing", float64(cluster.MembersMissing(s.status)))
