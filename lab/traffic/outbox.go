@@ -73,7 +73,10 @@ func (o *outbox) dispatch(ctx context.Context) {
 		table, id := o.traffic.model.Name(row)
 		b := open[table]
 		if b == nil && o.calls == mostCalls {
-			break
+			if len(open) == 0 {
+				break
+			}
+			continue // the open batches must fill, or a backlog would leave in calls of a row or two
 		}
 		o.traffic.record.Send(row, value, now)
 		o.inFlight[row] = true
