@@ -1,7 +1,10 @@
 package feed
 
 import (
+	"iter"
+
 	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/paged"
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 )
@@ -16,59 +19,76 @@ type lack struct {
 	held row.Version
 	// base is the value at version held, if it was kept.
 	base base
-	// bytes is about what the row costs to send. It is zero in a free entry.
-	bytes       uint32
+	// bytes is about what the row costs to send.
+	bytes uint32
+	// importance is the sum of what the trainer gave the changes that are lacked.
+	importance  float32
 	heldDeleted bool
 }
 
 // backlog is the rows that a receiver lacks. It alone decides how far the
 // frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	tickets map[priority.Ref]priority.Ticket
-	lacks   []lack // by ticket
-	free    []priority.Ticket
+	lacks   paged.Array[lack] // by ticket
+	tickets tickets
+	byTable []ticketMap
 	floors  frontier.Floors
+	rows    int
 	bytes   int64
 }
 
+func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
+
+// find returns a row's ticket, or priority.NoTicket if it is not waiting.
 func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
-	ticket, found := b.tickets[ref]
-	return ticket, found
+	if int(ref.Table) >= len(b.byTable) {
+		return priority.NoTicket, false
+	}
+	return b.byTable[ref.Table].find(ref.Slot)
+}
+
+// prefetch prepares for a find.
+func (b *backlog) prefetch(ref priority.Ref) {
+	if int(ref.Table) < len(b.byTable) {
+		b.byTable[ref.Table].prefetch(ref.Slot)
+	}
+}
+
+// from yields the entries from a ticket on. The loop's body may change the backlog.
+func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
+	return func(yield func(priority.Ticket, lack) bool) {
+		for ticket := first; ticket < b.tickets.end(); ticket++ {
+			if b.tickets.isTaken(ticket) && !yield(ticket, *b.at(ticket)) {
+				return
+			}
+		}
+	}
 }
 
 func (b *backlog) add(entry lack) priority.Ticket {
-	if b.tickets == nil {
-		b.tickets = map[priority.Ref]priority.Ticket{}
+	for int(entry.ref.Table) >= len(b.byTable) {
+		b.byTable = append(b.byTable, ticketMap{})
 	}
-	ticket := priority.Ticket(len(b.lacks))
-	if last := len(b.free) - 1; last >= 0 {
-		ticket, b.free = b.free[last], b.free[:last]
-		b.lacks[ticket] = entry
-	} else {
-		b.lacks = append(b.lacks, entry)
-	}
-	b.tickets[entry.ref] = ticket
+	ticket := b.tickets.take()
+	*b.at(ticket) = entry
+	b.byTable[entry.ref.Table].add(entry.ref.Slot, ticket)
 	b.floors.Add(entry.floor)
+	b.rows++
+	b.bytes += int64(entry.bytes)
 	return ticket
 }
 
 func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
-	entry := &b.lacks[ticket]
+	entry := b.at(ticket)
 	b.bytes += int64(bytes) - int64(entry.bytes)
 	entry.bytes = uint32(bytes)
 }
 
-// keptEntries is the most entries that an empty backlog keeps for reuse.
-const keptEntries = 1 << 12
-
 func (b *backlog) remove(ticket priority.Ticket) {
-	entry := b.lacks[ticket]
-	delete(b.tickets, entry.ref)
+	entry := b.at(ticket)
+	b.byTable[entry.ref.Table].remove(entry.ref.Slot)
 	b.floors.Remove(entry.floor)
+	b.rows--
 	b.bytes -= int64(entry.bytes)
-	b.lacks[ticket] = lack{}
-	b.free = append(b.free, ticket)
-	if len(b.tickets) == 0 && len(b.lacks) > keptEntries {
-		*b = backlog{} // give back what a catch-up needed
-	}
+	b.tickets.release(ticket)
 }

@@ -23,7 +23,7 @@ type base uint32
 // change share one. A base is only a cache: without it the row goes raw.
 type bases struct {
 	memory *Memory
-	// slabs is indexed by table number. A record is the value, then a count of its users.
+	// slabs is indexed by table number. A record is a count of its users, then the value.
 	slabs []*store.Slab
 }
 
@@ -40,7 +40,7 @@ func (b *bases) keep(table uint32, value []byte) base {
 		b.slabs[table] = store.NewSlab(len(value) + 1)
 	}
 	number := b.slabs[table].Allocate()
-	copy(b.slabs[table].At(number), value)
+	copy(b.slabs[table].At(number)[1:], value)
 	return base(number + 1)
 }
 
@@ -48,14 +48,19 @@ func (b *bases) value(table uint32, name base) []byte {
 	if name == 0 {
 		return nil
 	}
-	record := b.slabs[table].At(uint32(name - 1))
-	return record[:len(record)-1]
+	return b.slabs[table].At(uint32(name - 1))[1:]
+}
+
+// prefetch prepares for a release, or for a look at the whole value.
+func (b *bases) prefetch(table uint32, name base, whole bool) {
+	if name != 0 {
+		b.slabs[table].Prefetch(uint32(name-1), whole)
+	}
 }
 
 // retain adds a user, and reports whether there was room for one.
 func (b *bases) retain(table uint32, name base) bool {
-	record := b.slabs[table].At(uint32(name - 1))
-	users := &record[len(record)-1]
+	users := &b.slabs[table].At(uint32(name - 1))[0]
 	if *users == 255 {
 		return false
 	}
@@ -68,8 +73,7 @@ func (b *bases) release(table uint32, name base) {
 		return
 	}
 	record := b.slabs[table].At(uint32(name - 1))
-	users := &record[len(record)-1]
-	if *users--; *users == 0 {
+	if record[0]--; record[0] == 0 {
 		b.slabs[table].Free(uint32(name - 1))
 		b.memory.used.Add(-int64(len(record) - 1))
 	}

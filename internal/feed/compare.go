@@ -92,7 +92,7 @@ func (c *comparison) belief(f *Feed, ref priority.Ref, current row.Row) holding 
 	if !waiting {
 		return c.holding(current)
 	}
-	entry := f.backlog.lacks[ticket]
+	entry := f.backlog.at(ticket)
 	belief := c.holding(row.Row{Key: current.Key, Version: entry.held, Value: f.partition.bases.value(ref.Table, entry.base)})
 	belief.deleted = entry.heldDeleted
 	return belief
@@ -185,7 +185,7 @@ func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, curre
 // audited is correct for an audit. That runs while rows flow, so the listing
 // may be out of date, and the most it can do is to send a row again.
 func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
-	if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.lacks[ticket].base == 0 {
+	if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.at(ticket).base == 0 {
 		c.unseen = max(c.unseen, current.Version)
 		return false
 	}

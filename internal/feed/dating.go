@@ -35,24 +35,28 @@ func (f *Feed) born(floor row.Version) time.Duration {
 	return from.AsOf + time.Duration(along*float64(to.AsOf-from.AsOf))
 }
 
-// redate gives deadlines to the waiting rows that are older than all of our marks.
-func (f *Feed) redate(now time.Duration) {
-	undated := func(floor row.Version) bool { return f.partition.Timeline.AsOf(floor) == frontier.Never }
+// requeue ends a standby, and gives deadlines to the waiting rows that are older than all of our marks.
+func (f *Feed) requeue(now time.Duration) {
+	all := f.standby
+	undated := func(floor row.Version) bool { return all || f.partition.Timeline.AsOf(floor) == frontier.Never }
+	f.standby = false
 	if !undated(f.Frontier()) {
 		return
 	}
-	for ticket, entry := range f.backlog.lacks {
-		if entry.bytes > 0 && undated(entry.floor) {
-			f.queue.Remove(priority.Ticket(ticket))
-			f.reschedule(now, priority.Ticket(ticket))
+	for ticket, entry := range f.backlog.from(0) {
+		if undated(entry.floor) {
+			f.queue.Remove(ticket)
+			f.reschedule(now, ticket)
 		}
 	}
 }
 
 // reschedule queues a row of the backlog from what the backlog knows of it.
 func (f *Feed) reschedule(now time.Duration, ticket priority.Ticket) {
-	p, entry := f.partition, f.backlog.lacks[ticket]
+	p, entry := f.partition, f.backlog.at(ticket)
 	current := p.row(entry.ref)
-	c := change{Arrival: Arrival{Born: f.born(entry.floor)}, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}
-	f.schedule(now, ticket, f.measure(&c, entry.base))
+	arrival := Arrival{Born: f.born(entry.floor), Importance: entry.importance}
+	item := f.measure(&change{Arrival: arrival, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}, entry.base)
+	item.New = entry.heldDeleted
+	f.schedule(now, ticket, item)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/coding"
+	"github.com/larkfeed/freshet/internal/paged"
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 )
@@ -13,11 +14,16 @@ import (
 // partition holds, but for the backlog. A feed may outlive its sessions, and
 // so keep its bases and deadlines through a cut.
 //
-// Invariant: each entry of the backlog is in the queue or in layers, unless it is being sent.
+// Invariant: each entry of the backlog is in the queue or in layers, unless
+// it is being sent or the feed is on standby.
 type Feed struct {
 	partition *Partition
 	backlog   backlog
 	queue     priority.Queue
+	policy    priority.Policy
+	// standby: the queue is empty, and is filled from the backlog when a session opens.
+	// That spares the origin's followers the cost of ordering rows that they will not send.
+	standby bool
 	// layers is the dense layers in the backlog, oldest first.
 	layers []priority.Ticket
 	delta  bool
@@ -44,33 +50,38 @@ type Options struct {
 
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
-	feed := &Feed{partition: p, queue: p.planner.NewQueue(options.Policy), delta: options.Delta, noted: options.Noted}
+	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, noted: options.Noted}
+	feed.StandBy()
 	p.feeds = append(p.feeds, feed)
 	return feed
 }
 
-// Imitate starts a new feed from another's belief, bases included. It suits a
-// receiver that until now was fed by the other's.
-func (f *Feed) Imitate(now time.Duration, other *Feed) {
-	for _, entry := range other.backlog.lacks {
-		if entry.bytes > 0 {
-			f.adopt(now, entry)
-		}
+// StandBy forgets the order of the backlog, and what the receiver reads. There must be no session.
+func (f *Feed) StandBy() {
+	if !f.standby {
+		f.standby, f.queue = true, f.partition.planner.NewQueue(f.policy)
 	}
 }
 
-// adopt adds an entry that was made elsewhere, and shares its base.
-func (f *Feed) adopt(now time.Duration, entry lack) {
+// Imitate starts a new feed from another's belief, bases included. It suits a
+// receiver that until now was fed by the other's.
+func (f *Feed) Imitate(other *Feed) {
+	for _, entry := range other.backlog.from(0) {
+		f.adopt(entry)
+	}
+}
+
+// adopt adds an entry that was made elsewhere, and shares its base. The feed must be on standby.
+func (f *Feed) adopt(entry lack) {
 	if entry.base != 0 && !f.partition.bases.retain(entry.ref.Table, entry.base) {
 		entry.base = 0
 	}
-	entry.bytes = 0
-	f.reschedule(now, f.add(entry))
+	f.add(entry)
 }
 
 // Close stops the feed and frees its bases.
 func (f *Feed) Close() {
-	for _, entry := range f.backlog.lacks {
+	for _, entry := range f.backlog.from(0) {
 		f.partition.bases.release(entry.ref.Table, entry.base)
 	}
 	f.backlog, f.sender = backlog{}, nil
@@ -78,7 +89,7 @@ func (f *Feed) Close() {
 }
 
 // Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
-func (f *Feed) Backlog() (rows int, bytes int64) { return len(f.backlog.tickets), f.backlog.bytes }
+func (f *Feed) Backlog() (rows int, bytes int64) { return f.backlog.rows, f.backlog.bytes }
 
 // BacklogBelow returns how many rows the receiver may have lacked since before a version.
 func (f *Feed) BacklogBelow(version row.Version) int { return f.backlog.floors.Below(version) }
@@ -118,7 +129,12 @@ func (f *Feed) record(c *change) {
 		}
 		ticket = f.add(entry)
 	}
-	entry := f.backlog.lacks[ticket]
+	entry := f.backlog.at(ticket)
+	entry.importance += c.Importance
+	if f.standby {
+		f.backlog.setBytes(ticket, rawBytes(c.new))
+		return
+	}
 	item := f.measure(c, entry.base)
 	item.New = entry.heldDeleted
 	f.schedule(c.Now, ticket, item)
@@ -174,7 +190,7 @@ func (f *Feed) add(entry lack) priority.Ticket {
 
 func (f *Feed) schedule(now time.Duration, ticket priority.Ticket, item priority.Item) {
 	f.backlog.setBytes(ticket, item.Bytes)
-	if !f.partition.table(item.Ref).ID().Dense() {
+	if !f.standby && !f.partition.table(item.Ref).ID().Dense() {
 		f.queue.Put(now, ticket, item)
 	}
 }
@@ -187,11 +203,17 @@ func (f *Feed) forget(ref priority.Ref) {
 	}
 	if f.partition.table(ref).ID().Dense() {
 		f.layers = slices.DeleteFunc(f.layers, func(other priority.Ticket) bool { return other == ticket })
-	} else {
+	} else if !f.standby {
 		f.queue.Remove(ticket)
 	}
-	f.partition.bases.release(ref.Table, f.backlog.lacks[ticket].base)
+	f.partition.bases.release(ref.Table, f.backlog.at(ticket).base)
 	f.backlog.remove(ticket)
+	// Some room is kept, so that a short backlog that comes and goes allocates nothing.
+	const spare = 4 * paged.PageSize
+	if end := f.backlog.tickets.end(); ticket >= max(end, spare) {
+		f.backlog.lacks.Trim(uint32(end + spare))
+		f.queue.Trim(end + spare)
+	}
 }
 
 // believe replaces the belief about a row: the receiver holds version held,
@@ -220,8 +242,8 @@ func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
 	if f.backlog.floors.Lowest(frontier) == frontier {
 		return
 	}
-	for _, entry := range slices.Clone(f.backlog.lacks) {
-		if entry.bytes > 0 && entry.floor < frontier {
+	for _, entry := range f.backlog.from(0) {
+		if entry.floor < frontier {
 			f.believe(now, entry.ref, holding{version: entry.held, deleted: entry.heldDeleted}, frontier)
 		}
 	}

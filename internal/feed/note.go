@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/store"
 )
 
 // Each origin member keeps a feed for each region, but only the leader's sends.
@@ -39,19 +42,33 @@ func (f *Feed) TakeDeliveries() []byte {
 // ApplyDeliveries believes what another member's feed has sent. It is not
 // proof, so it must not be called during a session.
 func (f *Feed) ApplyDeliveries(now time.Duration, deliveries []byte) {
-	for ; len(deliveries) >= deliveryBytes; deliveries = deliveries[deliveryBytes:] {
-		table := f.partition.Rows.Existing(row.Table(binary.LittleEndian.Uint64(deliveries)))
-		if table == nil {
-			continue
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(deliveries[8*i:]) }
+	for len(deliveries) >= deliveryBytes {
+		id := word(0)
+		keys, versions := make([]row.Key, 0, prefetch.Batch), make([]row.Version, 0, prefetch.Batch)
+		for ; len(deliveries) >= deliveryBytes && word(0) == id && len(keys) < prefetch.Batch; deliveries = deliveries[deliveryBytes:] {
+			keys, versions = append(keys, row.Key(word(1))), append(versions, row.Version(word(2)))
 		}
-		slot, present := table.Find(row.Key(binary.LittleEndian.Uint64(deliveries[8:])))
+		if table := f.partition.Rows.Existing(row.Table(id)); table != nil {
+			f.applyDeliveries(now, table, keys, versions)
+		}
+	}
+}
+
+func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []row.Key, versions []row.Version) {
+	likely := table.Guess(make([]store.Slot, 0, prefetch.Batch), keys)
+	for _, slot := range likely {
+		table.PrefetchRow(slot, false)
+	}
+	f.prefetchEntries(table, likely)
+	for i, key := range keys {
+		slot, present := table.Find(key)
 		if !present {
 			continue
 		}
-		ref, version := refOf(table, slot), row.Version(binary.LittleEndian.Uint64(deliveries[16:]))
 		// A backlog that came from a snapshot may be newer than the notes replayed over it.
-		if ticket, waiting := f.backlog.find(ref); !waiting || f.backlog.lacks[ticket].held < version {
-			f.believe(now, ref, holding{version: version}, 0)
+		if ticket, waiting := f.backlog.find(refOf(table, slot)); !waiting || f.backlog.at(ticket).held < versions[i] {
+			f.believe(now, refOf(table, slot), holding{version: versions[i]}, 0)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/coding"
 	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -141,10 +142,17 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 	p := r.partition
 	// Merging hides history: a row's first change since our frontier may be that old.
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
-	for _, each := range rows {
-		p.Merge(table, each, arrival)
-		if mend != nil {
-			p.mend(table, each, row.Version(mend.SenderFrontier))
+	for batch := range slices.Chunk(rows, prefetch.Batch) {
+		keys := make([]row.Key, 0, prefetch.Batch)
+		for _, each := range batch {
+			keys = append(keys, each.Key)
+		}
+		p.Prefetch(table, keys)
+		for _, each := range batch {
+			p.Merge(table, each, arrival)
+			if mend != nil {
+				p.mend(table, each, row.Version(mend.SenderFrontier))
+			}
 		}
 	}
 	r.applied++

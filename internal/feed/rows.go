@@ -2,13 +2,11 @@ package feed
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/coding"
 	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/rowset"
 	"github.com/larkfeed/freshet/internal/wire"
 )
 
@@ -28,7 +26,8 @@ func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out 
 		if !more {
 			break
 		}
-		entry := f.backlog.lacks[ticket]
+		entry := *f.backlog.at(ticket)
+		f.prefetchForSending(entry)
 		chosen = append(chosen, entry)
 		bytes += int(entry.bytes)
 		raw += f.partition.table(entry.ref).ID().Width()
@@ -60,11 +59,16 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 		change := coding.Change{Row: f.partition.row(entry.ref)}
 		if entry.base != 0 {
 			change.Base = f.partition.bases.value(entry.ref.Table, entry.base)
-			if brief {
-				change.Prefix = prefix(table, change.Key)
-			}
+			table.PrefetchIndex(change.Key)
 		}
 		changes = append(changes, change)
+	}
+	// No prefix shorter than least would be cheaper to send.
+	least := max(row.RangeBits(table.Len(), 2), 1)
+	for i := range changes {
+		if brief && changes[i].Base != nil {
+			changes[i].Prefix = max(least, table.TellingBits(changes[i].Key))
+		}
 	}
 	scratch.changes, scratch.encoder.Compress = changes, f.delta
 	rows := &wire.Rows{Table: uint64(table.ID()), Block: scratch.encoder.Append(nil, table.ID(), changes)}
@@ -73,16 +77,4 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 	}
 	s.sent++
 	return &wire.Message{Body: &wire.Message_Rows{Rows: rows}}
-}
-
-// prefix returns how many leading bits tell a key from all others in its table.
-// It looks only at near neighbours: no shorter prefix would be cheaper to send.
-func prefix(table *rowset.Table, key row.Key) int {
-	length := max(row.RangeBits(table.Len(), 2), 1)
-	for slot := range table.Scan(key.Range(length).Keys()) {
-		if other := table.Row(slot).Key; other != key {
-			length = max(length, bits.LeadingZeros64(uint64(key^other))+1)
-		}
-	}
-	return length
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/frontier"
-	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -51,7 +50,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 	}
 	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
 	f.catchUp(now, theirs)
-	f.redate(now)
+	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon)}
 	f.sender = &Sender{
 		feed:      f,
@@ -111,10 +110,7 @@ func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, cou
 	}
 	rows := 0
 	for slot := range table.Scan(keys.Keys()) {
-		ticket, waiting := s.feed.backlog.find(refOf(table, slot))
-		if !waiting {
-			ticket = priority.NoTicket
-		}
+		ticket, _ := s.feed.backlog.find(refOf(table, slot))
 		s.feed.queue.Read(now, refOf(table, slot), ticket, count)
 		if key, rows = table.Row(slot).Key, rows+1; rows == mostRows {
 			break
@@ -174,7 +170,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 
 // Idle reports whether the receiver has been sent all that this copy holds.
 func (s *Sender) Idle() bool {
-	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && len(s.feed.backlog.tickets) == 0
+	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows == 0
 }
 
 // HasNews reports whether a Progress now would be the first to say drained or restored.

@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"time"
-
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -19,11 +17,8 @@ const savedBytes = 128 << 10
 // the end is an empty list. The backlog may change between calls.
 func (f *Feed) SaveBacklog(from int) (saved []*wire.Lack, next int) {
 	p := f.partition
-	for size := 0; from < len(f.backlog.lacks) && size < savedBytes; from++ {
-		entry := f.backlog.lacks[from]
-		if entry.bytes == 0 {
-			continue
-		}
+	size, next := 0, from
+	for ticket, entry := range f.backlog.from(priority.Ticket(from)) {
 		lack := &wire.Lack{
 			Table: uint64(p.table(entry.ref).ID()), Key: uint64(p.row(entry.ref).Key),
 			Floor: uint64(entry.floor), Held: uint64(entry.held), HeldDeleted: entry.heldDeleted,
@@ -32,12 +27,15 @@ func (f *Feed) SaveBacklog(from int) (saved []*wire.Lack, next int) {
 			lack.Base = append(lack.Base, p.bases.value(entry.ref.Table, entry.base)...)
 		}
 		saved, size = append(saved, lack), size+40+len(lack.Base)
+		if next = int(ticket) + 1; size >= savedBytes {
+			break
+		}
 	}
-	return saved, from
+	return saved, next
 }
 
 // LoadBacklog takes back what SaveBacklog gave. Load feeds in the order in which they were made.
-func (f *Feed) LoadBacklog(now time.Duration, saved []*wire.Lack) {
+func (f *Feed) LoadBacklog(saved []*wire.Lack) {
 	p := f.partition
 	for _, each := range saved {
 		table := p.Rows.Existing(row.Table(each.Table))
@@ -56,7 +54,8 @@ func (f *Feed) LoadBacklog(now time.Duration, saved []*wire.Lack) {
 		if f.delta && entry.base == 0 && len(each.Base) > 0 && len(each.Base) == table.ID().Width() {
 			entry.base = p.bases.keep(table.Number, each.Base)
 		}
-		f.adopt(now, entry)
+		entry.bytes = uint32(rawBytes(table.Row(slot)))
+		f.adopt(entry)
 	}
 }
 
@@ -67,7 +66,7 @@ func (f *Feed) earlierBase(ref priority.Ref, held row.Version) base {
 			break
 		}
 		if ticket, waiting := other.backlog.find(ref); waiting {
-			if entry := other.backlog.lacks[ticket]; entry.held == held && entry.base != 0 {
+			if entry := other.backlog.at(ticket); entry.held == held && entry.base != 0 {
 				return entry.base
 			}
 		}

@@ -1,6 +1,10 @@
 package priority
 
-import "math"
+import (
+	"math"
+
+	"github.com/larkfeed/freshet/internal/paged"
+)
 
 // meter measures how often something happens to each row, in 4 bytes a row.
 //
@@ -8,7 +12,7 @@ import "math"
 // cold row, which needs a long history, and a tenth of a target for a
 // hot one, so a row that heats up or cools down is soon seen to.
 type meter struct {
-	tables  []paged[window]
+	tables  []paged.Array[window]
 	start   tick
 	started bool
 }
@@ -58,9 +62,15 @@ func (m *meter) window(now tick, ref Ref) *window {
 		m.started, m.start = true, now-shortestWindow/4 // the first events took some time to gather
 	}
 	for int(ref.Table) >= len(m.tables) {
-		m.tables = append(m.tables, paged[window]{})
+		m.tables = append(m.tables, paged.Array[window]{})
 	}
-	return m.tables[ref.Table].at(ref.Slot)
+	return m.tables[ref.Table].At(ref.Slot)
+}
+
+func (m *meter) prefetch(ref Ref) {
+	if int(ref.Table) < len(m.tables) {
+		m.tables[ref.Table].Prefetch(ref.Slot)
+	}
 }
 
 // restart forgets a row's past.
@@ -89,7 +99,7 @@ func (m *meter) rate(now tick, ref Ref) float32 {
 	if int(ref.Table) >= len(m.tables) {
 		return 0
 	}
-	events, span := m.open(now, m.tables[ref.Table].get(ref.Slot))
+	events, span := m.open(now, m.tables[ref.Table].Get(ref.Slot))
 	return events / max(span, shortestWindow/4).targets()
 }
 

@@ -1,14 +1,17 @@
 package priority
 
-import "time"
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/paged"
+)
 
 // oldestFirst is the OldestFirst policy. Rows that are put as they are born
 // leave in exactly that order, and others to within a tick.
 type oldestFirst struct {
 	tick  time.Duration
 	wheel wheel
-	born  paged[time.Duration]
-	count int
+	born  paged.Array[time.Duration]
 }
 
 func newOldestFirst(target time.Duration) *oldestFirst {
@@ -17,26 +20,23 @@ func newOldestFirst(target time.Duration) *oldestFirst {
 }
 
 func (q *oldestFirst) Put(_ time.Duration, ticket Ticket, item Item) {
-	born := q.born.at(uint32(ticket))
+	born := q.born.At(uint32(ticket))
 	if q.wheel.holds(ticket) && item.Born >= *born {
 		return
 	}
 	*born = item.Born
-	if !q.wheel.remove(ticket) {
-		q.count++
-	}
+	q.wheel.remove(ticket)
 	q.wheel.add(ticket, int64(item.Born/q.tick))
 }
 
-func (q *oldestFirst) Remove(ticket Ticket) {
-	if !q.wheel.remove(ticket) {
-		return
-	}
-	if q.count--; q.count == 0 {
-		q.wheel.shrink()
-		q.born.shrink()
-	}
+func (q *oldestFirst) Remove(ticket Ticket) { q.wheel.remove(ticket) }
+
+func (q *oldestFirst) Trim(end Ticket) {
+	q.wheel.trim(end)
+	q.born.Trim(uint32(end))
 }
+
+func (q *oldestFirst) Prefetch(Ref, Ticket) {}
 
 func (q *oldestFirst) Pop(time.Duration, float64) (Ticket, bool) {
 	ticket, _, found := q.wheel.earliest()

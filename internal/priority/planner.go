@@ -54,6 +54,9 @@ func (p *Planner) Written(now time.Duration, ref Ref) {
 	}
 }
 
+// Prefetch prepares for a Written.
+func (p *Planner) Prefetch(ref Ref) { p.writes.prefetch(ref) }
+
 // NewQueue returns an empty queue for one receiver.
 func (p *Planner) NewQueue(policy Policy) Queue {
 	switch policy {

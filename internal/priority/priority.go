@@ -97,4 +97,8 @@ type Queue interface {
 	// Read reports the receiver's sampled lookups of a row since its last report.
 	// The ticket is the row's if it is waiting, and otherwise NoTicket.
 	Read(now time.Duration, ref Ref, ticket Ticket, count float32)
+	// Prefetch prepares for a Put or a Read. The ticket is as for Read.
+	Prefetch(ref Ref, ticket Ticket)
+	// Trim frees the memory of tickets from end on. None of them may be waiting.
+	Trim(end Ticket)
 }

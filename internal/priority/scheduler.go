@@ -1,6 +1,10 @@
 package priority
 
-import "time"
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/paged"
+)
 
 // scheduler is the Priority policy. Pop asks three parts in turn:
 //
@@ -14,7 +18,7 @@ type scheduler struct {
 	now     tick
 	lastPop tick
 
-	rows      paged[waiting] // by ticket
+	rows      paged.Array[waiting] // by ticket
 	count     int
 	deadlines deadlines
 	turns     wheel
@@ -65,7 +69,7 @@ func (q *scheduler) advance(now time.Duration) { q.now = max(q.now, q.planner.ti
 
 func (q *scheduler) dormant() bool { return q.now-q.lastPop > dormantAfter }
 
-func (q *scheduler) row(ticket Ticket) *waiting { return q.rows.at(uint32(ticket)) }
+func (q *scheduler) row(ticket Ticket) *waiting { return q.rows.At(uint32(ticket)) }
 
 func (q *scheduler) born(row *waiting) tick { return q.now - tick(uint32(q.now)-row.born) }
 
@@ -127,11 +131,41 @@ func (q *scheduler) Remove(ticket Ticket) {
 		q.shelves.count--
 	}
 	q.forecast.enrol(q.now, row, noCohort)
-	if q.count--; q.count == 0 {
-		q.rows.shrink()
-		q.turns.shrink()
-		q.deadlines.shrink()
+	q.count--
+}
+
+func (q *scheduler) Trim(end Ticket) {
+	q.rows.Trim(uint32(end))
+	q.turns.trim(end)
+	q.deadlines.trim(end)
+}
+
+func (q *scheduler) Prefetch(ref Ref, ticket Ticket) {
+	q.forecast.reads.prefetch(ref)
+	if ticket != NoTicket {
+		q.prefetchTicket(ticket)
 	}
+}
+
+func (q *scheduler) prefetchTicket(ticket Ticket) {
+	q.rows.Prefetch(uint32(ticket))
+	q.turns.prefetch(ticket)
+	q.deadlines.prefetch(ticket)
+}
+
+// lookAhead is called as a row's turn is looked at. It asks for the rest of what
+// the next row needs, and for enough of the one after to do the same then.
+func (q *scheduler) lookAhead(ticket Ticket) {
+	next, found := q.turns.prefetchNeighbours(ticket)
+	if !found {
+		return
+	}
+	if after, found := q.turns.prefetchNeighbours(next); found {
+		q.prefetchTicket(after)
+	}
+	q.deadlines.prefetchNeighbours(next)
+	q.forecast.writes.prefetch(q.row(next).Ref)
+	q.forecast.reads.prefetch(q.row(next).Ref)
 }
 
 func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool) {
@@ -178,6 +212,7 @@ func (q *scheduler) choose(bytesInTick float32) Ticket {
 func (q *scheduler) nextInTurn(fallback Ticket) Ticket {
 	for range maxMoves {
 		ticket, filed, _ := q.turns.earliest()
+		q.lookAhead(ticket)
 		row := q.row(ticket)
 		turn := q.turn(row)
 		if min(turn, q.now+horizon) > max(tick(filed), q.now) {

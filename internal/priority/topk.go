@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/paged"
 )
 
 // QuickUpdate's defaults (NSDI 2024): 5% of the rows every 10 minutes, and all of them every 6 hours.
@@ -26,7 +28,7 @@ const (
 type topK struct {
 	planner   *Planner
 	lists     lists
-	moved     paged[float32]
+	moved     paged.Array[float32]
 	rounds    int
 	nextRound time.Duration
 	started   bool
@@ -35,7 +37,7 @@ type topK struct {
 func newTopK(planner *Planner) *topK { return &topK{planner: planner, lists: newLists(2)} }
 
 func (q *topK) Put(_ time.Duration, ticket Ticket, item Item) {
-	moved := q.moved.at(uint32(ticket))
+	moved := q.moved.At(uint32(ticket))
 	if !q.lists.holds(ticket) {
 		*moved = 0
 		if item.New {
@@ -55,6 +57,13 @@ func (q *topK) Put(_ time.Duration, ticket Ticket, item Item) {
 }
 
 func (q *topK) Remove(ticket Ticket) { q.lists.remove(ticket) }
+
+func (q *topK) Trim(end Ticket) {
+	q.lists.trim(end)
+	q.moved.Trim(uint32(end))
+}
+
+func (q *topK) Prefetch(Ref, Ticket) {}
 
 func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
 	if !q.started {
@@ -79,7 +88,7 @@ func (q *topK) release() {
 		backlog = append(backlog, ticket)
 	}
 	slices.SortFunc(backlog, func(a, b Ticket) int {
-		return cmp.Compare(*q.moved.at(uint32(b)), *q.moved.at(uint32(a)))
+		return cmp.Compare(*q.moved.At(uint32(b)), *q.moved.At(uint32(a)))
 	})
 	top := topShare * float64(q.planner.rows())
 	for rank, ticket := range backlog {

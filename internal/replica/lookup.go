@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/tally"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -29,12 +30,11 @@ func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) 
 }
 
 func (c *Copy) read(id row.Table, keys []row.Key, found func(i int, r row.Row)) {
-	const prefetched = 32
 	rows := c.partition.Rows
 	table := rows.Existing(id)
 	for i, key := range keys {
-		if table != nil && i%prefetched == 0 {
-			table.Prefetch(keys[i:min(i+prefetched, len(keys))])
+		if table != nil && i%prefetch.Batch == 0 {
+			table.Prefetch(keys[i:min(i+prefetch.Batch, len(keys))])
 		}
 		found(i, rows.Get(table, key))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feed"
 	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -46,9 +47,17 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 	if asOf := c.asOf(); now-asOf > lagging {
 		born = asOf // the entry is being applied late, and its deadline began when it was published
 	}
-	for _, write := range writes {
-		arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance}
-		c.partition.Merge(rows.Table(write.Table), row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
+	for rest := writes; len(rest) > 0; {
+		table, keys := rows.Table(rest[0].Table), make([]row.Key, 0, prefetch.Batch)
+		for len(keys) < min(len(rest), prefetch.Batch) && rest[len(keys)].Table == table.ID() {
+			keys = append(keys, rest[len(keys)].Key)
+		}
+		c.partition.Prefetch(table, keys)
+		for _, write := range rest[:len(keys)] {
+			arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance}
+			c.partition.Merge(table, row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
+		}
+		rest = rest[len(keys):]
 	}
 	rows.Frontier = version
 	if len(writes) > 0 {
@@ -71,6 +80,9 @@ func (c *Copy) SetLeading(leading bool) {
 	defer c.mu.Unlock()
 	if c.leading = leading && !c.closed; !c.leading {
 		c.endOutbound()
+		for _, region := range c.regions {
+			region.feed.StandBy()
+		}
 	}
 }
 
@@ -110,7 +122,7 @@ func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 	}
 	for _, delivery := range note.Deliveries {
 		if slices.Contains(c.options.Regions, delivery.Region) {
-			region := c.regionFor(now, delivery.Region, row.Version(delivery.Frontier))
+			region := c.regionFor(delivery.Region, row.Version(delivery.Frontier))
 			region.feed.ApplyDeliveries(now, delivery.Rows)
 			region.noted = row.Version(delivery.Frontier)
 		}

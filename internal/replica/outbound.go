@@ -66,7 +66,7 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 		c.closeOutbound(old, keepForSibling)
 	}
 	out := &outbound{session: s, claimed: row.Version(request.Frontier)}
-	if !c.mayFeed(s.peer.remote) || !c.attachFeed(now, out, request.Preferred) {
+	if !c.mayFeed(s.peer.remote) || !c.attachFeed(out, request.Preferred) {
 		s.post(endMessage())
 		return
 	}
@@ -81,13 +81,13 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 }
 
 // attachFeed finds a session its feed. It fails if the region's other relay has that.
-func (c *Copy) attachFeed(now time.Duration, out *outbound, preferred bool) bool {
+func (c *Copy) attachFeed(out *outbound, preferred bool) bool {
 	remote := out.peer.remote
 	if remote.Site == c.options.Self.Site {
 		out.feed = c.partition.NewFeed(feed.Options{Policy: priority.OldestFirst})
 		return true
 	}
-	region := c.regionFor(now, remote.Site, out.claimed)
+	region := c.regionFor(remote.Site, out.claimed)
 	if rival := region.session; rival != nil {
 		if !preferred && rival.peer.remote.Name != remote.Name {
 			return false

@@ -50,7 +50,7 @@ func (c *contents) addRegion(site string, node *Options) *regionFeed {
 // regionFor returns the feed to a site that has reached a frontier. If there
 // is none, another region has probably been feeding that site, so the new feed
 // starts from the belief that is nearest to it.
-func (c *Copy) regionFor(now time.Duration, site string, frontier row.Version) *regionFeed {
+func (c *Copy) regionFor(site string, frontier row.Version) *regionFeed {
 	if region := c.region(site); region != nil {
 		return region
 	}
@@ -64,7 +64,7 @@ func (c *Copy) regionFor(now time.Duration, site string, frontier row.Version) *
 	}
 	region := c.addRegion(site, c.options)
 	if nearest != nil {
-		region.feed.Imitate(now, nearest)
+		region.feed.Imitate(nearest)
 	}
 	return region
 }

@@ -83,7 +83,7 @@ func (c *contents) loadBacklogs(now time.Duration, r *bufio.Reader) error {
 		}
 		if region := c.region(backlog.Region); region != nil {
 			region.trackedFrom = row.Version(backlog.TrackedFrom)
-			region.feed.LoadBacklog(now, backlog.Lacks)
+			region.feed.LoadBacklog(backlog.Lacks)
 		}
 	}
 }

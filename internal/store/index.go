@@ -2,8 +2,9 @@ package store
 
 import (
 	"encoding/binary"
-	"unsafe"
+	"math/bits"
 
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -70,7 +71,7 @@ func (x *index) find(key row.Key) (Slot, bool) {
 
 func (x *index) prefetch(key row.Key) {
 	if s := x.directory[x.place(key)]; s.count > 0 {
-		prefetch((*byte)(unsafe.Pointer(&s.entries[s.home(prefixOf(key))])))
+		prefetch.Value(&s.entries[s.home(prefixOf(key))])
 	}
 }
 
@@ -82,6 +83,27 @@ func (x *index) guess(key row.Key) (Slot, bool) {
 		return 0, false
 	}
 	return s.entries[position].slot(), true
+}
+
+// tellingBits looks at a neighbour's record only if the two share a whole prefix.
+func (x *index) tellingBits(key row.Key) int {
+	s, position, _ := x.seek(key)
+	length := int(s.depth) // enough for the keys of other segments
+	for _, step := range [...]int{-1, +1} {
+		at := position + step
+		for at >= 0 && at < len(s.entries) && s.entries[at] == vacant {
+			at += step
+		}
+		if at < 0 || at == len(s.entries) {
+			continue
+		}
+		neighbour := row.Key(s.entries[at].prefix()) << 32
+		if s.entries[at].prefix() == prefixOf(key) {
+			neighbour = x.key(s.entries[at].slot())
+		}
+		length = max(length, bits.LeadingZeros64(uint64(key^neighbour))+1)
+	}
+	return length
 }
 
 func (x *index) insert(key row.Key, slot Slot) {
@@ -164,7 +186,7 @@ func (x *index) scanSegment(first, last row.Key, yield func(Slot) bool) (next ro
 			return 0, false
 		}
 		if ahead := s.entries[min(position+scanAhead, len(s.entries)-1)]; ahead != vacant && ahead.prefix() <= prefixOf(last) {
-			x.records.prefetch(uint32(ahead.slot()))
+			x.records.Prefetch(uint32(ahead.slot()), true)
 		}
 		key := x.key(e.slot())
 		if key > last || !yield(e.slot()) {

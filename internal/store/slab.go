@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/larkfeed/freshet/internal/prefetch"
 )
 
 const (
@@ -18,10 +20,6 @@ const (
 	noRecord = math.MaxUint32
 	// linkBytes is the room that a free record needs to name the next.
 	linkBytes = 4
-	cacheLine = 64
-	// prefetchBytes is how much of a record is worth asking for. Beyond it
-	// the processor sees the pattern and fetches ahead by itself.
-	prefetchBytes = 5 * cacheLine
 )
 
 // Slab hands out records of one width, numbered densely from zero. A record
@@ -88,13 +86,13 @@ func (s *Slab) record(number uint32) []byte {
 	return s.chunks[chunk][offset : offset+s.stride]
 }
 
-func (s *Slab) prefetch(number uint32) {
-	record := s.record(number)
-	end := min(len(record), prefetchBytes)
-	for offset := 0; offset < end; offset += cacheLine {
-		prefetch(&record[offset])
+// Prefetch asks for a record's first bytes, or for the whole of it.
+func (s *Slab) Prefetch(number uint32, whole bool) {
+	if record := s.record(number); whole {
+		prefetch.Bytes(record)
+	} else {
+		prefetch.Bytes(record[:min(len(record), valueOffset)])
 	}
-	prefetch(&record[end-1])
 }
 
 func (s *Slab) reserve(size int) []byte {

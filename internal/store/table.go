@@ -15,6 +15,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -75,15 +76,32 @@ func (t *Table) Find(key row.Key) (Slot, bool) { return t.index.find(key) }
 // that the calls to Find and Row that follow wait for memory once, not each in
 // turn. It pays best for a few dozen keys at a time.
 func (t *Table) Prefetch(keys []row.Key) {
+	for _, slot := range t.Guess(make([]Slot, 0, prefetch.Batch), keys) {
+		t.PrefetchRow(slot, true)
+	}
+}
+
+// Guess appends the slots that Find is likely to return for a batch of keys. It looks at no row.
+func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
 	for _, key := range keys {
 		t.index.prefetch(key)
 	}
 	for _, key := range keys {
 		if slot, ok := t.index.guess(key); ok {
-			t.records.prefetch(uint32(slot))
+			slots = append(slots, slot)
 		}
 	}
+	return slots
 }
+
+// PrefetchIndex asks for the part of the index that holds a key.
+func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
+
+// PrefetchRow asks for a row's key and version, or for the whole of it.
+func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(slot), whole) }
+
+// TellingBits returns a number of leading bits in which a key that is present differs from all others.
+func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
 
 // Insert adds a tombstone of version zero. The key must be absent.
 func (t *Table) Insert(key row.Key) Slot {
