@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/wal"
@@ -139,6 +140,7 @@ func (m *member) tick(now time.Duration) {
 		return
 	}
 	m.poll()
+	m.releaseEntries()
 	if !m.admitted {
 		return
 	}
@@ -150,6 +152,19 @@ func (m *member) tick(now time.Duration) {
 	m.drive(now)
 	m.confirmRegularly(now)
 	m.drive(now)
+}
+
+// releaseEntries leaves to the disk what has been applied, and sent to every member that is keeping up.
+func (m *member) releaseEntries() {
+	done := m.handed.Index
+	if m.reign != nil {
+		for _, progress := range m.progress() {
+			if progress.State == tracker.StateReplicate {
+				done = min(done, progress.Next-1)
+			}
+		}
+	}
+	m.storage.release(done)
 }
 
 func (m *member) poll() {

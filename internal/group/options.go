@@ -49,7 +49,7 @@ type Options struct {
 	Log    *slog.Logger
 	// CheckpointBytes is the least growth of the log that calls for checkpoints.
 	CheckpointBytes int64
-	// CacheBytes is how much of its newest entries each group keeps in memory.
+	// CacheBytes is the most of its newest entries that each group keeps in memory.
 	CacheBytes int64
 }
 

@@ -116,6 +116,15 @@ func (s *storage) append(stored []wal.Entry, entries []*raftpb.Entry) {
 	}
 }
 
+// release drops the data of entries up to an index from memory.
+func (s *storage) release(index uint64) {
+	if count := slices.IndexFunc(s.cache, func(e *raftpb.Entry) bool { return e.GetIndex() > index }); count >= 0 {
+		s.evict(count)
+	} else {
+		s.evict(len(s.cache))
+	}
+}
+
 func (s *storage) evict(count int) {
 	for _, e := range s.cache[:count] {
 		s.cachedBytes -= int64(len(e.Data)) + entryOverhead

@@ -22,6 +22,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/headroom"
 	"github.com/larkfeed/freshet/internal/link"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
@@ -29,6 +30,9 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/status"
 )
+
+// garbageBytes may gather between collections.
+const garbageBytes = 8 << 20
 
 const (
 	// lameDuck is how long a stopping host says that it is not ready but still
@@ -124,7 +128,7 @@ func (h *host) serve(stop context.Context) error {
 	tasks, running := errgroup.WithContext(running)
 	tasks.Go(func() error { return h.port.Serve(running) })
 	tasks.Go(func() error { return h.hold(running) })
-	tasks.Go(func() error { limitHeadroom(running); return nil })
+	tasks.Go(func() error { headroom.Limit(running, garbageBytes); return nil })
 	select {
 	case <-stop.Done():
 		h.drain()

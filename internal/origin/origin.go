@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/headroom"
 	"github.com/larkfeed/freshet/internal/leader"
 	"github.com/larkfeed/freshet/internal/ledger"
 	"github.com/larkfeed/freshet/internal/link"
@@ -30,9 +31,11 @@ import (
 
 const (
 	checkpointBytes = 64 << 20
-	// cacheBytes of recent entries are shared out among the groups.
+	// cacheBytes, for entries that a member has yet to be sent or to apply, are shared out among the groups.
 	cacheBytes     = 96 << 20
 	resignPatience = time.Second
+	// garbageBytes may gather between collections.
+	garbageBytes = 32 << 20
 )
 
 // Options are an origin node's command line.
@@ -168,6 +171,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.tick(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
+	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })
 	return tasks.Wait()
 }
 

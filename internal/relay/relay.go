@@ -17,6 +17,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/disk"
+	"github.com/larkfeed/freshet/internal/headroom"
 	"github.com/larkfeed/freshet/internal/link"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
@@ -25,6 +26,9 @@ import (
 	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/status"
 )
+
+// garbageBytes may gather between collections.
+const garbageBytes = 16 << 20
 
 // Options are a relay's command line.
 type Options struct {
@@ -82,6 +86,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return r.node.Run(ctx) })
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
+	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	return tasks.Wait()
 }
 

@@ -1,0 +1,42 @@
+// Package headroom keeps the garbage collector from doubling a node's heap.
+//
+// Most of that heap is indexes and backlogs, which have no pointers to follow,
+// so collecting often is cheap.
+package headroom
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	leastPercent = 10
+	// mostPercent also sets the least heap, which Go makes 4 MiB at 100.
+	mostPercent = 200
+)
+
+// Limit lets so many bytes of garbage gather between collections, or a tenth of
+// the live heap if that is more, until ctx ends. An operator who sets GOGC overrides it.
+func Limit(ctx context.Context, bytes uint64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for current, ticks := 0, time.Tick(250*time.Millisecond); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		metrics.Read(live)
+		percent := int(min(max(100*bytes/(live[0].Value.Uint64()+1), leastPercent), mostPercent))
+		// Setting it stops the world, so small changes are not worth making.
+		if 4*percent < 3*current || 3*percent > 4*current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
+	}
+}
