@@ -17,20 +17,32 @@ import (
 
 // forge replaces bytes in a stopped node's checkpoints, and gives them valid checksums again.
 func (c cluster) forge(node *local.Process, old, new []byte) {
+	for p := range 6 {
+		c.forgeFile(node, fmt.Sprintf("partition-%04d", p), fmt.Sprintf("e2e: partition %d of 6 in 3 groups", p), old, new)
+	}
+}
+
+func (c cluster) forgeFile(node *local.Process, name, label string, old, new []byte) {
 	folder, err := disk.OS(node.Data)
 	c.must(err)
-	for p := range 6 {
-		name, label := fmt.Sprintf("partition-%04d", p), fmt.Sprintf("e2e: partition %d of 6 in 3 groups", p)
-		var contents bytes.Buffer
-		c.must(checkpoint.Read(folder, name, label, func(r io.Reader) error {
-			_, err := contents.ReadFrom(r)
-			return err
-		}))
-		c.must(checkpoint.Write(folder, name, label, func(w io.Writer) error {
-			_, err := w.Write(bytes.ReplaceAll(contents.Bytes(), old, new))
-			return err
-		}))
+	contents, err := readCheckpoint(node, name, label)
+	c.must(err)
+	c.must(checkpoint.Write(folder, name, label, func(w io.Writer) error {
+		_, err := w.Write(bytes.ReplaceAll(contents, old, new))
+		return err
+	}))
+}
+
+func readCheckpoint(node *local.Process, name, label string) (contents []byte, err error) {
+	folder, err := disk.OS(node.Data)
+	if err != nil {
+		return nil, err
 	}
+	err = checkpoint.Read(folder, name, label, func(r io.Reader) (err error) {
+		contents, err = io.ReadAll(r)
+		return err
+	})
+	return contents, err
 }
 
 func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {

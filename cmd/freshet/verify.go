@@ -17,12 +17,19 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(os.Stderr, "Comparing every copy with the one that feeds it. The audit goes on if you stop waiting.")
+	fmt.Fprintln(os.Stderr, "Comparing the origin's members, and then every copy with the one that feeds it. The audit goes on if you stop waiting.")
 	response, err := client.Verify(ctx, origins)
 	if err != nil {
 		return err
 	}
 	var incomplete error
+	for _, found := range response.Divergences {
+		outcome := "the other two members agreed, and it is taking theirs"
+		if !found.Outvoted {
+			outcome, incomplete = "no two members agree, so nothing was changed", errors.New("the origin's members disagree: freshet status says what to do")
+		}
+		fmt.Printf("%s has different rows in group %d: %s.\n", found.Node, found.Group, outcome)
+	}
 	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(columns, "RELAY\tROWS MENDED\tHOSTS\tROWS MENDED ON THEM\tAUDIT")
 	for _, audit := range response.Audits {

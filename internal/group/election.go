@@ -46,6 +46,9 @@ type reign struct {
 	// movedAt the last tick at which that had moved or there was nothing to hand.
 	handed  uint64
 	movedAt time.Duration
+	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
+	compareAt  time.Duration
+	auditAfter uint64
 }
 
 func (m *member) resetElection(now time.Duration) {

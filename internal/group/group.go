@@ -44,6 +44,7 @@ type group struct {
 	// leaving says that the node is about to stop, and wants no leadership back.
 	leaving   bool
 	condition Condition
+	comparison
 }
 
 // charter opens a member's share of the log. With a zero ID it records that the member is gone.

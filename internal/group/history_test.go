@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -148,9 +149,16 @@ func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
 	condition.Warm = condition.Warm && !w.process.cold
 	if !w.history.calm && w.history.chance(0.05) {
-		condition.Note = []byte("note")
+		condition.Notes = append(condition.Notes, []byte("note"))
 	}
 	return condition
+}
+
+func (w *watcher) Audit() {
+	if how := w.differs(); w.history.forged && strings.HasPrefix(how, "it has {") {
+		w.history.violate("%s would mend the regions, and %s", w.process.name, how)
+	}
+	w.history.counts["audits"]++
 }
 
 func (w *watcher) Reset(now time.Duration) {
@@ -161,6 +169,9 @@ func (w *watcher) Reset(now time.Duration) {
 func (w *watcher) Load(now time.Duration, r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &w.place); err != nil {
 		return err
+	}
+	if w.process.forgery != 0 {
+		r = w.history.forge(r, w.process.forgery)
 	}
 	return w.Ledger.Load(now, r)
 }

@@ -149,6 +149,7 @@ func (m *member) tick(now time.Duration) {
 	} else {
 		m.follow(now)
 	}
+	m.compare(now)
 	m.drive(now)
 	m.confirmRegularly(now)
 	m.drive(now)
@@ -174,9 +175,14 @@ func (m *member) poll() {
 	m.polling = true
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
-		m.polling, m.condition = false, condition
-		if condition.Note != nil && m.reign != nil {
-			_ = m.propose(now, condition.Note, nil) // notes may be lost
+		if m.polling = false; m.group.member != m {
+			return
+		}
+		m.condition = condition
+		for _, note := range condition.Notes {
+			if m.reign != nil {
+				_ = m.propose(now, note, nil) // notes may be lost
+			}
 		}
 	})
 }

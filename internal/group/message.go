@@ -48,6 +48,11 @@ type answer struct {
 	Confirmed bool
 	// Warm says that the member could take over at no cost.
 	Warm bool
+	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
+	Digest     Digest
+	Uncompared bool
+	// OutvotedIn is the last round that found the node's rows wrong.
+	OutvotedIn uint64
 }
 
 const (

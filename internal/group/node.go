@@ -50,6 +50,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
 			answers: map[string]heard{}, lost: contents.SetAside,
 		}
+		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
 		g.recover(contents.Groups[number])
 	}

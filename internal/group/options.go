@@ -8,6 +8,7 @@
 //     until others have told it what it may have forgotten.
 //   - seats.go: a member that has lost entries gives its seat to a new id.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
+//   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - checkpoint.go, snapshot.go: cutting the log, and catching up without it.
 //
 // A group survives the loss or rollback of any one disk at a time, on top of any
@@ -51,6 +52,8 @@ type Options struct {
 	CheckpointBytes int64
 	// CacheBytes is the most of its newest entries that each group keeps in memory.
 	CacheBytes int64
+	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
+	AuditEvery time.Duration
 }
 
 // World is everything that takes time. Send and Go never block.
@@ -90,6 +93,11 @@ type Machine interface {
 	SetLeading(leading bool)
 	// Poll is called about once a tick.
 	Poll(now time.Duration) Condition
+	// BeginDigest returns an entry that has every member digest its state. The
+	// leader's notes carry the round on, and each Condition shows how it ended.
+	BeginDigest(round uint64) (entry []byte)
+	// Audit says that another member has the same state, so copies may be mended from it.
+	Audit()
 	// Freeze must be quick. The slow part is left to the Image.
 	Freeze() Image
 }
@@ -105,8 +113,11 @@ type Image interface {
 
 // Condition is a machine's account of itself.
 type Condition struct {
-	// Note is an entry that a leader wants proposed. It may be lost.
-	Note []byte
+	// Notes are entries that a leader wants proposed. They may be lost.
+	Notes [][]byte
+	// Digest is from the last round finished since the state was loaded. Digesting says that one is running.
+	Digest    Digest
+	Digesting bool
 	// Warm says that the machine could start to lead at no cost.
 	Warm bool
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.

@@ -33,6 +33,8 @@ type machine struct {
 	woundedAt time.Duration
 	// cold makes its members say that they could lead only at a cost.
 	cold bool
+	// forgery, unless zero, is XORed into the rows that it loads.
+	forgery byte
 }
 
 // process is one run of a node, and its group.World.
@@ -63,7 +65,7 @@ func (m *machine) start() {
 	m.replicas = append(m.replicas, rows)
 	options := group.Options{
 		Name: m.name, Nodes: m.names, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
-		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, CacheBytes: 2 << 10,
+		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)
@@ -135,6 +137,11 @@ func (p *process) tick() {
 	groups, until := p.node.Leases(p.clock())
 	for _, number := range groups {
 		p.histories[number].leased(p, p.trueTime(until))
+	}
+	for _, s := range p.node.Status(p.clock()) {
+		if s.Divergence != "" && !p.forged {
+			p.violate("no row was forged, and %s says: %s", p.name, s.Divergence)
+		}
 	}
 	if err := p.node.Err(); err != nil {
 		p.exit(err)

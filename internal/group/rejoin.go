@@ -88,10 +88,11 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 }
 
 func (g *group) standing(now time.Duration) *answer {
-	a := &answer{Roster: g.known, Lost: g.lost}
+	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn}
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		a.Warm = g.condition.Warm && !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime
+		a.Digest, a.Uncompared = g.condition.Digest, m.uncompared()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
 		}
@@ -103,8 +104,14 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	if a.Start != g.node.start {
 		return
 	}
+	if last, ok := g.answers[from]; ok && a.OutvotedIn != 0 && a.OutvotedIn != last.OutvotedIn {
+		g.auditWanted = true // that node may have led, and fed its rows to the regions
+	}
 	g.answers[from] = heard{a, now}
 	g.learn(a.Roster)
+	if g.member != nil {
+		g.member.judge(now)
+	}
 	if m := g.member; m != nil && a.Confirmed && a.Roster.has(m.id) && a.Roster.Era == g.known.Era {
 		m.admit(a.Term, a.Last)
 	}

@@ -21,6 +21,13 @@ type Status struct {
 	Voters  int
 	// Waiting says why the node cannot play its part, and what to do. It is empty if it can.
 	Waiting string
+	// Comparing says that the members' rows are being compared, or are about to be.
+	Comparing bool
+	// Outvoted counts the times that the node gave up rows which differed from the other two
+	// members'. Disputed says that rows differ with no majority. Divergence tells of either in words.
+	Outvoted   uint64
+	Disputed   bool
+	Divergence string
 }
 
 // Status describes every group.
@@ -28,6 +35,7 @@ func (n *Node) Status(now time.Duration) []Status {
 	all := make([]Status, len(n.groups))
 	for i, g := range n.groups {
 		s := Status{Group: i, Seated: g.known.seatOf(g.name()) >= 0, Members: g.known.describe(), Voters: g.known.voters(), Waiting: g.waiting}
+		s.Outvoted, s.Disputed, s.Divergence = g.outvoted, g.disagreeing != nil, g.divergence(now)
 		if g.loading {
 			s.Waiting = "it is loading its checkpoint"
 		}
@@ -35,6 +43,7 @@ func (n *Node) Status(now time.Duration) []Status {
 			self, _ := m.roster.find(m.id)
 			s.Voting, s.Leading = m.admitted && self.Voter, m.reign != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
+			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			s.Leader, _ = m.nodeOf(m.leader)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)

@@ -38,6 +38,7 @@ type world struct {
 	// wounded is the one machine whose disk has failed it, until its groups are whole again.
 	wounded *machine
 	calm    bool // no more faults
+	forged  bool // some member has loaded wrong rows
 	bug     bug
 	counts  map[string]int
 }

@@ -19,10 +19,14 @@ import (
 //	publish: | head | writer | 8 bytes for each key, writes first | 4 for each importance | values |
 //	open:    | head | writer |
 //	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
+//	begin digest: | 8 bytes: round | 1: bits in a range of keys |
+//	step digest:  nothing
 const (
 	kindPublish = iota + 1
 	kindOpen
 	kindNotes
+	kindBeginDigest
+	kindStepDigest
 )
 
 // MaxWriterBytes is the longest name of a writer.

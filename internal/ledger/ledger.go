@@ -35,6 +35,7 @@ type Ledger struct {
 	nextNote int
 	// writes is scratch space for each copy.
 	writes [][]replica.Write
+	digesting
 
 	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
 	swapping sync.RWMutex
@@ -75,7 +76,7 @@ func (l *Ledger) Drop() {
 	for i := range l.copies {
 		l.node.Drop(l.partition(i))
 	}
-	l.copies, l.leading = nil, false
+	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.incarnation++
 }
 
@@ -95,6 +96,11 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 				l.copies[i].ApplyNote(now, note)
 			}
 		}
+		return 0, nil
+	case kindBeginDigest:
+		return 0, l.beginDigest(body)
+	case kindStepDigest:
+		l.stepDigest()
 		return 0, nil
 	}
 	return 0, errMalformed
@@ -155,6 +161,7 @@ func (l *Ledger) clearWrites() {
 
 // Confirm is part of group.Machine.
 func (l *Ledger) Confirm(asOf time.Duration) {
+	l.exact = true
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)
 	}
@@ -170,17 +177,24 @@ func (l *Ledger) SetLeading(leading bool) {
 
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {
-	condition := group.Condition{Warm: true}
+	condition := group.Condition{Warm: true, Digest: l.finished, Digesting: l.running.Round != 0}
 	for _, held := range l.copies {
 		unsaved, bytes := held.Unsaved()
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
 		condition.Warm = condition.Warm && held.Warm(now)
 	}
-	for turn := 0; l.leading && turn < len(l.copies) && len(condition.Note) < maxNoteBytes; turn++ {
+	var notes []byte
+	for turn := 0; l.leading && turn < len(l.copies) && len(notes) < maxNoteBytes; turn++ {
 		l.nextNote = (l.nextNote + 1) % len(l.copies)
 		if note := l.copies[l.nextNote].TakeNote(); note != nil {
-			condition.Note = appendNote(condition.Note, l.partition(l.nextNote), note)
+			notes = appendNote(notes, l.partition(l.nextNote), note)
 		}
+	}
+	if notes != nil {
+		condition.Notes = append(condition.Notes, notes)
+	}
+	if l.leading && condition.Digesting {
+		condition.Notes = append(condition.Notes, []byte{kindStepDigest})
 	}
 	return condition
 }

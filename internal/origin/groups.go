@@ -138,6 +138,10 @@ func (g *groups) status() (all []group.Status) {
 	return all
 }
 
+func (g *groups) audit() {
+	g.do(func(node *group.Node, _ time.Duration) { node.Audit() })
+}
+
 // resign passes on this node's groups, or gives up after patience.
 func (g *groups) resign(patience time.Duration) {
 	for deadline, leading := clock.Now()+patience, true; leading && clock.Now() < deadline; {

@@ -25,7 +25,10 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		if !s.Seated && s.Waiting == "" {
 			continue
 		}
-		g := &report.Group{Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting}
+		g := &report.Group{
+			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting,
+			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
+		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")
 		}

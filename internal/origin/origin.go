@@ -120,7 +120,6 @@ func newOrigin(watcher *config.Watcher, self config.Node, log *slog.Logger) *ori
 		Policy:     cluster.Feeds.Policy,
 		Delta:      cluster.Feeds.Delta,
 		BaseMemory: cluster.Feeds.BaseMemory,
-		AuditEvery: cluster.Feeds.AuditEvery,
 		Regions:    cluster.RegionNames(),
 		Log:        log,
 	})
@@ -142,6 +141,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CheckpointBytes: checkpointBytes,
+		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})
 }
@@ -158,7 +158,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	defer others.close()
 	monitor := status.NewOrigin(
 		status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.watcher.Refusal},
-		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Connect: others.connect}, listener.GRPC)
+		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	listener.Ready = o.ready
 
 	// The node outlives ctx by as long as it takes to pass on its groups.

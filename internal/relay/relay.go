@@ -116,7 +116,6 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			Policy:     cluster.Feeds.Policy,
 			Delta:      cluster.Feeds.Delta,
 			BaseMemory: cluster.Feeds.BaseMemory,
-			AuditEvery: cluster.Feeds.AuditEvery,
 			Relays:     holders,
 			Route: func(p partition.ID, view route.View) route.Choice {
 				return r.plan.Load().Choose(r.region.Name, p, view)

@@ -49,7 +49,6 @@ func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
 	c.gate.Bound = options.Bound
 	c.retryAt = map[*Peer]time.Duration{}
 	c.lookups = newLookups(options.Self.Incarnation + uint64(id))
-	c.nextAudit = now + options.AuditEvery
 	c.install(now, c.newContents(rowset.New()))
 	return c
 }

@@ -60,8 +60,6 @@ type Options struct {
 	Policy     priority.Policy
 	Delta      bool
 	BaseMemory int64
-	// AuditEvery is how often an origin has every copy compared with its own. Zero is never.
-	AuditEvery time.Duration
 
 	// Regions, on an origin, lists the sites that it has a link to.
 	Regions []string
@@ -170,17 +168,6 @@ func (n *Node) SetReport(report []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.report = report
-}
-
-// Verify starts an audit of every copy that this origin node feeds, and so of all that they feed.
-func (n *Node) Verify() {
-	for c := range n.held {
-		c.mu.Lock()
-		if c.leading {
-			c.audit(nil)
-		}
-		c.mu.Unlock()
-	}
 }
 
 // Ready returns nil if every copy may answer, and otherwise the first *NotReady.

@@ -19,7 +19,6 @@ type leadership struct {
 	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
-	nextAudit    time.Duration
 }
 
 // Write is one row of a publish.
@@ -86,6 +85,20 @@ func (c *Copy) SetLeading(leading bool) {
 	}
 }
 
+// Digest sums the live rows of a key range, for comparison with the other members' copies.
+func (c *Copy) Digest(keys row.Range) uint64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.partition.Rows.Digest(keys)
+}
+
+// Audit has every copy that this one feeds compared with it and mended, and so all that they feed.
+func (c *Copy) Audit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.audit(nil)
+}
+
 // noteEvery is the longest between notes, which also tell followers when they are warm.
 const noteEvery = 5 * time.Second
 
@@ -150,9 +163,5 @@ func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {
 		for _, region := range c.regions {
 			region.noteDue = true
 		}
-	}
-	if every := c.options.AuditEvery; every > 0 && now >= c.nextAudit {
-		c.nextAudit = now + every
-		c.audit(nil)
 	}
 }

@@ -116,7 +116,7 @@ func FuzzReceive(f *testing.F) {
 		p.publish(5)
 		p.run(t, 4, tap)
 		p.publish(6)
-		p.origin.Verify()
+		p.origin.Copy(0).Audit()
 		p.run(t, 2, tap)
 	}
 	frames := uint8(0)

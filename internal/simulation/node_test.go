@@ -44,6 +44,7 @@ func (w *world) start(n *node) {
 	}
 	n.Incarnation, n.paused, n.member = w.random.Uint64(), false, member{}
 	n.offset, n.drift = w.between(0, 100*time.Hour), (w.random.Float64()-0.5)/2000
+	n.nextAudit = w.clock(n) + w.auditEvery
 	options := w.options
 	options.Self, options.Log = n.Identity, w.logger(n)
 	options.Route = func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }

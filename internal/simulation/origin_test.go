@@ -30,10 +30,24 @@ type entry struct {
 type member struct {
 	applied int
 	// isolated: it hears nothing of the log, and if it led, believes that it still does.
-	isolated bool
+	isolated  bool
+	nextAudit time.Duration
 }
 
 func (n *node) following() bool { return n.running() && !n.isolated }
+
+func (w *world) maybeAudit(n *node) {
+	if n.Role == replica.Origin && w.auditEvery > 0 && w.clock(n) >= n.nextAudit {
+		n.nextAudit = w.clock(n) + w.auditEvery
+		n.audit()
+	}
+}
+
+func (n *node) audit() {
+	for _, p := range partition.All(partitions) {
+		n.replica.Copy(p).Audit()
+	}
+}
 
 func (w *world) stepOrigin() {
 	w.wallClock = w.wallClock.Add(step)

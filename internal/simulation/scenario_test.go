@@ -128,7 +128,7 @@ func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
 				planted := w.diverge(n)
 				w.unchecked = n
 				w.run(target)
-				w.leader.replica.Verify()
+				w.leader.audit()
 				w.run(10 * bound)
 				w.unchecked = nil
 				w.converge()

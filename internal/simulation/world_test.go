@@ -34,6 +34,8 @@ type world struct {
 	options replica.Options
 	nodes   []*node
 	trace   bool
+	// auditEvery is how often origin nodes audit what they feed, or zero.
+	auditEvery time.Duration
 	// faultChance is that of a new fault at each step.
 	faultChance float64
 
@@ -59,8 +61,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
 		Delta:      random.IntN(4) > 0,
 		BaseMemory: pick[int64](random, 1<<10, 1<<30, 1<<30),
-		AuditEvery: pick(random, 0, 2*target),
 	}
+	w.auditEvery = pick(random, 0, 2*target)
 	w.faultChance = pick(random, 0.01, 0.025, 0.05)
 	w.network = newNetwork(random)
 	w.record = newRecord(random)
@@ -109,6 +111,7 @@ func (w *world) run(length time.Duration, eachStep ...func()) {
 		for _, n := range w.nodes {
 			if n.running() {
 				n.replica.Tick(w.clock(n))
+				w.maybeAudit(n)
 				w.maybeSave(n)
 			}
 		}

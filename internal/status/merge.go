@@ -95,6 +95,7 @@ func (m *merger) addGroup(number uint32) {
 				continue
 			}
 			group.Version = max(group.Version, member.Version)
+			m.warnOfDivergence(node.Name, member)
 			if member.Leading {
 				group.Leader = node.Name
 			}

@@ -33,6 +33,8 @@ type OriginOptions struct {
 	Config func() *config.Config
 	// Groups describes the node's part in each of its Raft groups.
 	Groups func() []*report.Group
+	// Audit compares the members of the groups that the node leads, and then what they feed.
+	Audit func()
 	// Connect returns a lasting connection to an origin node, which may be this one.
 	Connect func(config.Node) (grpc.ClientConnInterface, error)
 }

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -20,7 +21,7 @@ const (
 
 // Audit starts an audit of the partitions that this node leads. It spreads down the feeds by itself.
 func (o *Origin) Audit(context.Context, *report.AuditRequest) (*report.AuditResponse, error) {
-	o.node.Replica.Verify()
+	o.options.Audit()
 	return &report.AuditResponse{}, nil
 }
 
@@ -28,7 +29,7 @@ func (o *Origin) Audit(context.Context, *report.AuditRequest) (*report.AuditResp
 func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*freshetv1.VerifyResponse, error) {
 	ticker := time.NewTicker(observeEvery)
 	defer ticker.Stop()
-	before := newestRelays(o.gather(ctx))
+	before := o.gather(ctx)
 	var began time.Duration
 	for tries, busy := 0, clock.Now(); ; {
 		select {
@@ -37,8 +38,11 @@ func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*fresh
 		case <-ticker.C:
 		}
 		reports, now := o.gather(ctx), clock.Now()
-		response, done := auditOutcome(o.options.Config(), before, newestRelays(reports), now-began)
+		response, done := auditOutcome(o.options.Config(), newestRelays(before), newestRelays(reports), now-began)
+		response.Divergences = divergences(before, reports)
 		switch {
+		case tries > 0 && comparing(reports):
+			busy = now
 		case tries > 0 && done:
 			return response, nil
 		case tries > 0 && auditing(reports):
@@ -74,6 +78,34 @@ func auditing(reports []*report.ReportResponse) (found bool) {
 		found = found || origin.Sender.GetAuditing()
 		for _, relay := range origin.Relays {
 			found = found || relay.Sender.GetAuditing()
+		}
+	}
+	return found
+}
+
+func comparing(reports []*report.ReportResponse) bool {
+	return slices.ContainsFunc(reports, func(origin *report.ReportResponse) bool {
+		return slices.ContainsFunc(origin.Groups, (*report.Group).GetComparing)
+	})
+}
+
+// divergences lists the members that were outvoted between two sets of reports, or are in dispute.
+func divergences(before, after []*report.ReportResponse) (found []*freshetv1.Divergence) {
+	type member struct {
+		node  string
+		group uint32
+	}
+	earlier := map[member]uint64{}
+	for _, origin := range before {
+		for _, g := range origin.Groups {
+			earlier[member{origin.Sender.GetName(), g.Group}] = g.Outvoted
+		}
+	}
+	for _, origin := range after {
+		for _, g := range origin.Groups {
+			if node := origin.Sender.GetName(); g.Disputed || g.Outvoted > earlier[member{node, g.Group}] {
+				found = append(found, &freshetv1.Divergence{Node: node, Group: g.Group, Outvoted: !g.Disputed})
+			}
 		}
 	}
 	return found

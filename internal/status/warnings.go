@@ -22,20 +22,22 @@ const (
 )
 
 var (
-	originDown    = problem{"origin_down", warning}
-	memberWaiting = problem{"member_waiting", warning}
-	noLeader      = problem{"no_leader", critical}
-	nodeTrouble   = problem{"node_trouble", warning}
-	budgetsDiffer = problem{"budgets_differ", warning}
-	relaySilent   = problem{"relay_silent", warning}
-	regionSilent  = problem{"region_silent", critical}
-	ageUnknown    = problem{"age_unknown", critical}
-	targetMissed  = problem{"target_missed", warning}
-	boundNear     = problem{"bound_near", critical}
-	boundPassed   = problem{"bound_passed", critical}
-	hostsNotReady = problem{"hosts_not_ready", warning}
-	hostsLost     = problem{"hosts_lost", warning}
-	rowsUnserved  = problem{"rows_unserved", critical}
+	originDown     = problem{"origin_down", warning}
+	memberWaiting  = problem{"member_waiting", warning}
+	memberOutvoted = problem{"member_outvoted", warning}
+	membersDiffer  = problem{"members_differ", critical}
+	noLeader       = problem{"no_leader", critical}
+	nodeTrouble    = problem{"node_trouble", warning}
+	budgetsDiffer  = problem{"budgets_differ", warning}
+	relaySilent    = problem{"relay_silent", warning}
+	regionSilent   = problem{"region_silent", critical}
+	ageUnknown     = problem{"age_unknown", critical}
+	targetMissed   = problem{"target_missed", warning}
+	boundNear      = problem{"bound_near", critical}
+	boundPassed    = problem{"bound_passed", critical}
+	hostsNotReady  = problem{"hosts_not_ready", warning}
+	hostsLost      = problem{"hosts_lost", warning}
+	rowsUnserved   = problem{"rows_unserved", critical}
 )
 
 func (m *merger) warn(p problem, subject, format string, arguments ...any) {
@@ -55,6 +57,15 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 		m.warn(noLeader, subject, "%s", strings.Join(append([]string{up}, waiting...), "; "))
 	case len(waiting) > 0:
 		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
+	}
+}
+
+func (m *merger) warnOfDivergence(node string, member *report.Group) {
+	switch {
+	case member.Disputed:
+		m.warn(membersDiffer, node, "in group %d, %s", member.Group, member.Divergence)
+	case member.Divergence != "":
+		m.warn(memberOutvoted, node, "in group %d, %s", member.Group, member.Divergence)
 	}
 }
 

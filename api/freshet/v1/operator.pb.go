@@ -694,7 +694,9 @@ func (*VerifyRequest) Descriptor() ([]byte, []int) {
 type VerifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each relay of the cluster.
-	Audits        []*Audit `protobuf:"bytes,1,rep,name=audits,proto3" json:"audits,omitempty"`
+	Audits []*Audit `protobuf:"bytes,1,rep,name=audits,proto3" json:"audits,omitempty"`
+	// Origin members whose rows were found to differ from the others'.
+	Divergences   []*Divergence `protobuf:"bytes,2,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,76 @@ func (x *VerifyResponse) GetAudits() []*Audit {
 	return nil
 }
 
+func (x *VerifyResponse) GetDivergences() []*Divergence {
+	if x != nil {
+		return x.Divergences
+	}
+	return nil
+}
+
+// Divergence is an origin node whose rows of a group differ from another member's.
+type Divergence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// True: the other two agreed, and the node gave up its rows for theirs.
+	// False: no two agree, so nothing was changed and the regions were not audited.
+	Outvoted      bool `protobuf:"varint,3,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Divergence) Reset() {
+	*x = Divergence{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Divergence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Divergence) ProtoMessage() {}
+
+func (x *Divergence) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
+func (*Divergence) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Divergence) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Divergence) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Divergence) GetOutvoted() bool {
+	if x != nil {
+		return x.Outvoted
+	}
+	return false
+}
+
 // Audit is the outcome for one relay, and for the hosts that it answers for.
 type Audit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +824,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +836,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +849,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Audit) GetRelay() string {
@@ -865,9 +937,15 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.freshet.v1.SeverityR\bseverity\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\"\x0f\n" +
-	"\rVerifyRequest\";\n" +
+	"\rVerifyRequest\"u\n" +
 	"\x0eVerifyResponse\x12)\n" +
-	"\x06audits\x18\x01 \x03(\v2\x11.freshet.v1.AuditR\x06audits\"\xa5\x01\n" +
+	"\x06audits\x18\x01 \x03(\v2\x11.freshet.v1.AuditR\x06audits\x128\n" +
+	"\vdivergences\x18\x02 \x03(\v2\x16.freshet.v1.DivergenceR\vdivergences\"R\n" +
+	"\n" +
+	"Divergence\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1a\n" +
+	"\boutvoted\x18\x03 \x01(\bR\boutvoted\"\xa5\x01\n" +
 	"\x05Audit\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1a\n" +
@@ -895,7 +973,7 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_freshet_v1_operator_proto_goTypes = []any{
 	(Severity)(0),               // 0: freshet.v1.Severity
 	(*StatusRequest)(nil),       // 1: freshet.v1.StatusRequest
@@ -908,31 +986,33 @@ var file_freshet_v1_operator_proto_goTypes = []any{
 	(*Warning)(nil),             // 8: freshet.v1.Warning
 	(*VerifyRequest)(nil),       // 9: freshet.v1.VerifyRequest
 	(*VerifyResponse)(nil),      // 10: freshet.v1.VerifyResponse
-	(*Audit)(nil),               // 11: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*Divergence)(nil),          // 11: freshet.v1.Divergence
+	(*Audit)(nil),               // 12: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	12, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	12, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	13, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	13, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
 	3,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
 	4,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
 	5,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
 	7,  // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
 	8,  // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	12, // 7: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	13, // 7: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
 	6,  // 8: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	12, // 9: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	13, // 9: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
 	0,  // 10: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	11, // 11: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	1,  // 12: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	9,  // 13: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	2,  // 14: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	10, // 15: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 11: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	11, // 12: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	1,  // 13: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	9,  // 14: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	2,  // 15: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	10, // 16: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -946,7 +1026,7 @@ func file_freshet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

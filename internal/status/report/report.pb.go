@@ -200,7 +200,15 @@ type Group struct {
 	Leading bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Why this member counts in no quorum, if it does not.
-	Waiting       string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Whether this member leads a comparison of the members' rows, or is about to.
+	Comparing bool `protobuf:"varint,5,opt,name=comparing,proto3" json:"comparing,omitempty"`
+	// How often the node has given up rows that differed from the other two members'.
+	Outvoted uint64 `protobuf:"varint,6,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	// Whether the members' rows differ with no majority.
+	Disputed bool `protobuf:"varint,7,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Either of those in words, for as long as an operator should be told.
+	Divergence    string `protobuf:"bytes,8,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +267,34 @@ func (x *Group) GetVersion() uint64 {
 func (x *Group) GetWaiting() string {
 	if x != nil {
 		return x.Waiting
+	}
+	return ""
+}
+
+func (x *Group) GetComparing() bool {
+	if x != nil {
+		return x.Comparing
+	}
+	return false
+}
+
+func (x *Group) GetOutvoted() uint64 {
+	if x != nil {
+		return x.Outvoted
+	}
+	return 0
+}
+
+func (x *Group) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *Group) GetDivergence() string {
+	if x != nil {
+		return x.Divergence
 	}
 	return ""
 }
@@ -830,12 +866,18 @@ const file_freshet_report_v1_report_proto_rawDesc = "" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
-	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\"k\n" +
+	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\"\xe1\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x81\x01\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x1c\n" +
+	"\tcomparing\x18\x05 \x01(\bR\tcomparing\x12\x1a\n" +
+	"\boutvoted\x18\x06 \x01(\x04R\boutvoted\x12\x1a\n" +
+	"\bdisputed\x18\a \x01(\bR\bdisputed\x12\x1e\n" +
+	"\n" +
+	"divergence\x18\b \x01(\tR\n" +
+	"divergence\"\x81\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
