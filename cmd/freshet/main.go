@@ -26,6 +26,7 @@ type commandLine struct {
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
 	Check    checkCommand    `cmd:"" group:"Tools:" help:"Check a configuration file."`
+	Plan     planCommand     `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`
 
 	DemoTrainer demoTrainerCommand `cmd:"" hidden:""`
 	DemoReader  demoReaderCommand  `cmd:"" hidden:""`
