@@ -43,3 +43,7 @@ there are no cold rows to find, and it costs 2%. Which rows count as overdue mat
 with no margin the region flaps, and with too much it never finishes. These runs used 0.97 of the bound.
 A host reopens only at 0.96, by a proof that is some seconds old, so the code uses 0.94. With that gate
 in the trial (`BenchmarkRecovery`) the reference is ready after 15.4 and 50.5 minutes, and nothing flapped.
+
+In the lab (256 MB, speed 10, direct links, one run each) `storm` was ready after 16.1 minutes and
+`cold-region` after 43.1, each with one dropout. The second beats the trial because first copies are compressed too.
+At 0.6 of the budget, `direct` gave a mean of 153 s and a worst row of 765 s.

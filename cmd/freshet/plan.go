@@ -99,7 +99,7 @@ func (c *planCommand) print(w io.Writer, budget config.Rate, estimate plan.Estim
 	} else {
 		fmt.Fprintf(w, "%-20s hosts would refuse; rows would wait up to %v\n", "mean staleness", estimate.Worst.Round(time.Minute))
 	}
-	fmt.Fprintf(w, "%-20s at least %v\n", "filling a region", estimate.Fill.Round(time.Second))
+	fmt.Fprintf(w, "%-20s about %v\n", "one full copy", estimate.Fill.Round(time.Second))
 	if c.Drift == 0 {
 		fmt.Fprintln(w, "\nThis is for raw rows. Give --drift to count what delta coding saves.")
 	}

@@ -56,7 +56,7 @@ type Estimate struct {
 	// Worst is the least that the stalest row can be held to, and Mean the
 	// staleness of an average read. Both are at most a year.
 	Worst, Mean time.Duration
-	// Fill is the least time in which an empty region can be filled.
+	// Fill is the time that it takes to send every row once, raw.
 	Fill time.Duration
 }
 
