@@ -121,6 +121,9 @@ func (w *world) transmit(c *connection, i int) {
 		if from.node.Site == home {
 			w.crossed += len(bytes)
 		}
+		if len(to.inbox) > 100_000 {
+			w.fatalf("%s never runs out of things to tell %s", from.node.Name, to.node.Name)
+		}
 		from.credit -= float64(len(bytes))
 		to.inbox = append(to.inbox, frame{bytes, w.now + c.delay})
 	}

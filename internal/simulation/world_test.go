@@ -79,6 +79,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		for _, n := range w.nodes {
 			w.stop(n)
 		}
+		*w = world{} // a finished subtest stays reachable, and there may be thousands
 	})
 	return w
 }
