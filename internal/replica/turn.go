@@ -34,6 +34,10 @@ const (
 	turnTime     = 4 * time.Millisecond
 	minTurnBytes = 6 << 10
 	maxTurnBytes = 64 << 10
+	// On a thin link turns shrink further, down to tinyTurnBytes, so that each
+	// partition has this many in a staleness target and can meet its deadlines.
+	turnsPerTarget = 40
+	tinyTurnBytes  = 1 << 10
 
 	// Pings pace Progress, so each hop adds up to this much to a frontier's proved age.
 	maxPingEvery   = 500 * time.Millisecond
@@ -45,7 +49,7 @@ const (
 // it only when the frame can leave at once. bytesPerSecond is the connection's
 // share of its link, or +Inf.
 func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte {
-	goal := int(min(max(bytesPerSecond*turnTime.Seconds(), minTurnBytes), maxTurnBytes))
+	goal := p.turnBytes(bytesPerSecond)
 	t := turn{now: now, pace: feed.Pace{Bytes: goal}}
 	frame := p.header(&t, bytesPerSecond)
 	p.credit.earn(now, bytesPerSecond, p.node.options.Target)
@@ -67,6 +71,12 @@ func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 	}
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, frame) // fails only on a string, and a frame has none
 	return dst
+}
+
+func (p *Peer) turnBytes(bytesPerSecond float64) int {
+	usual := min(max(bytesPerSecond*turnTime.Seconds(), minTurnBytes), maxTurnBytes)
+	timely := bytesPerSecond * (p.node.options.Target / turnsPerTarget).Seconds() / float64(max(1, p.Weight()))
+	return int(min(usual, max(timely, tinyTurnBytes)))
 }
 
 // header starts a frame with all that is due apart from turns.
