@@ -3,16 +3,11 @@ package workload
 import (
 	"math"
 	"slices"
-	"sync"
 	"time"
 )
 
 // adagradHistory is for how many seconds the model is taken to have been trained.
 const adagradHistory = 86400
-
-// chunkRows is how many rows one goroutine trains. It does not depend on the
-// number of cores, so neither does the outcome.
-const chunkRows = 256
 
 // Update is a row's value after a second in which it was written.
 type Update struct {
@@ -28,19 +23,13 @@ type hit struct{ rank, times int }
 // The cost follows the writes, not the size of the model.
 func (m *Model) Train() []Update {
 	var updates []Update
-	d := newDice(m.seed).at(forWrites, uint64(m.whole(m.second)))
+	t := trainer{Model: m, dice: newDice(m.seed).at(forWrites, uint64(m.whole(m.second))), fixed: newDice(m.seed)}
 	for _, p := range m.populations {
-		var chunks []*chunk
-		var workers sync.WaitGroup
-		for hits := range slices.Chunk(drawHits(d, p.writes), chunkRows) {
-			c := &chunk{Model: m, population: p, dice: newDice(d.Uint64()).at(forWrites, 0), fixed: newDice(m.seed)}
-			chunks = append(chunks, c)
-			workers.Go(func() { c.train(hits) })
-		}
-		workers.Wait()
-		for _, c := range chunks {
-			updates = append(updates, c.updates...)
-			p.norm.sum += c.growth
+		shift := p.Writes.Move.shift(time.Duration(m.second)*time.Second, p.rows)
+		for _, h := range drawHits(t.dice, p.writes) {
+			if i := (h.rank + shift) % p.rows; t.write(p, i, h) {
+				updates = append(updates, Update{Row: p.firstRow + i, Value: m.Value(p.firstRow + i)})
+			}
 		}
 		p.norm.publish()
 	}
@@ -71,46 +60,31 @@ func (m *Model) writeRate(p *population, rank int) float64 {
 	return p.writeScale * popularity(m.whole(rank), p.wholeRows, p.Writes.Skew)
 }
 
-// chunk is one goroutine's part of a second of training.
-type chunk struct {
+// trainer runs one second of training.
+type trainer struct {
 	*Model
-	population *population
 	// dice makes this second's draws, and fixed those made once for a row.
 	dice, fixed *dice
-	updates     []Update
-	// growth is by how much the squared norm of the rows grew.
-	growth float64
-}
-
-func (c *chunk) train(hits []hit) {
-	p := c.population
-	shift := p.Writes.Move.shift(time.Duration(c.second)*time.Second, p.rows)
-	for _, h := range hits {
-		if i := (h.rank + shift) % p.rows; c.write(i, h) {
-			c.updates = append(c.updates, Update{Row: p.firstRow + i, Value: c.Value(p.firstRow + i)})
-		}
-	}
 }
 
 // write applies a second's writes of one row, and reports whether that changed it.
-func (c *chunk) write(i int, h hit) bool {
-	p := c.population
-	c.lock(p.firstRow + i).Lock()
-	defer c.lock(p.firstRow + i).Unlock()
+func (t trainer) write(p *population, i int, h hit) bool {
+	t.lock(p.firstRow + i).Lock()
+	defer t.lock(p.firstRow + i).Unlock()
 	existed := !p.absent[i]
-	if p.absent[i] = c.dice.Float64() < p.Writes.Deletes; p.absent[i] {
+	if p.absent[i] = t.dice.Float64() < p.Writes.Deletes; p.absent[i] {
 		return existed
 	}
-	serial := c.serial(p, i)
-	deviation := initialDeviation * p.Steps.Size * math.Exp(p.Steps.Spread*c.fixed.at(forStepSize, serial).NormFloat64())
+	serial := t.serial(p, i)
+	deviation := initialDeviation * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {
-		deviation /= math.Sqrt(1 + adagradHistory*c.writeRate(p, h.rank))
+		deviation /= math.Sqrt(1 + adagradHistory*t.writeRate(p, h.rank))
 	}
 	if p.Steps.Creep {
-		c.growth += addNoise(p.row(i), c.fixed.at(forCreep, serial), deviation*float64(h.times))
+		p.norm.sum += addNoise(p.row(i), t.fixed.at(forCreep, serial), deviation*float64(h.times))
 	} else {
 		// Independent Gaussian steps add up to one, with the sum of their variances.
-		c.growth += addNoise(p.row(i), c.dice, deviation*math.Sqrt(float64(h.times)))
+		p.norm.sum += addNoise(p.row(i), t.dice, deviation*math.Sqrt(float64(h.times)))
 	}
 	return true
 }
