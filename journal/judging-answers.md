@@ -14,7 +14,7 @@ Every answer must be checked, and a check that accuses falsely once in a billion
 Measured on one of 32 slices of the 20 GB model (2.4 million rows, eight hosts for each row, every host scanned
 every 15 minutes), on a busy machine: 1.0-1.3 µs to judge a row, and 3.1 µs to draw and record a write.
 Memory was 553 bytes a row for the model alone, 1,179 with the record after an hour, and 1,260 after 90 minutes.
-It levels off as rows reach three remembered versions on each host. I had guessed 800, by forgetting that scans
+It was still rising, ever more slowly; the limit is three remembered versions for each row and host. I had guessed 800, by forgetting that scans
 touch every row on every host.
 
 **Three things made it exact.**
@@ -32,3 +32,11 @@ touch every row on every host.
 
 **How I know the numbers are right.** A toy store that lags by a fixed time has a closed form for mean staleness and
 served error. On a fake clock the whole lab matches them within 3% and 6% (`TestNumbersOfAFixedDelay`).
+On a real cluster (64 MB, speed 30, two regions), raw rows sent oldest first measured a mean of 387 s, a p99 of 909 s and an
+error of 866e-6. The fluid model, which shares no code with the lab, gives 373, 890 and 912e-6.
+
+**The lab fell behind, twice.** Both times the run failed as it should. On an overloaded machine the trainer lagged
+15 s and the readers 4 s. The trainer shared a lock with every answer, and walked over all rows in flight at each dispatch;
+it does neither now. Then `starvation` at 128 MB and speed 30 (133,000 writes a second) left it minutes behind on eight cores.
+I blamed the drawing of steps and spread that over cores (0999ff2). That was wrong: one core drew 1.75 million rows
+a second and eight 2.10 million, and the machine was simply full. I took it out again.
