@@ -186,3 +186,25 @@ func TestDoubtfulPublishesAreNotViolations(t *testing.T) {
 		}
 	}))
 }
+
+// When all calls are taken, each one that ends must be replaced by a full batch.
+func TestASlowOriginGetsFullBatchesOfEveryTable(t *testing.T) {
+	const twoTables = `
+tables: [{name: a, format: fp32, dimension: 8}, {name: b, format: fp32, dimension: 8}]
+populations:
+  - {name: a, table: a, share: 0.5, writes: {changed: 0.002, within: 1s}, steps: {size: 0.01}, reads: {share: 0.5}}
+  - {name: b, table: b, share: 0.5, writes: {changed: 0.002, within: 1s}, steps: {size: 0.01}, reads: {share: 0.5}}
+`
+	var calls atomic.Int64
+	result := play(t, twoTables, func(r *rig) {
+		r.options.Size = 320_000
+		r.toy.publish = func(table string, writes []Write) ([]uint64, error) {
+			time.Sleep(2*time.Second + time.Duration(calls.Add(1)%97)*time.Millisecond)
+			return r.toy.commit(table, writes), nil
+		}
+	})
+	wantBroken(t, result)
+	if worst := result.Numbers(0, tally.Forever).WorstStaleness; worst > 60 {
+		t.Errorf("a row was %.0f s stale, though a publish takes 20 s and hosts 10 s", worst)
+	}
+}
