@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -116,4 +119,27 @@ func TestEveryNodeStopsCleanlyWhenAsked(t *testing.T) {
 		c.must(node.Start())
 	}
 	c.awaitEqual(trainer)
+}
+
+func TestSIGHUPStopsNoNode(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	for _, node := range c.Processes() {
+		c.must(node.Signal(syscall.SIGHUP))
+	}
+	c.train(trainer)
+	c.awaitEqual(trainer)
+
+	// An origin node may read its log for minutes before it follows the file.
+	node := c.Origins[0]
+	node.Kill()
+	c.must(node.Start())
+	for {
+		if connection, err := net.Dial("tcp", node.Address); err == nil {
+			c.must(errors.Join(node.Signal(syscall.SIGHUP), connection.Close()))
+			break
+		}
+		c.must(c.ctx.Err())
+	}
+	c.awaitReadyz(node)
 }

@@ -24,6 +24,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--shard: %w", err)
 	}
+	outliveHangups()
 	return host.Run(ctx, host.Options{
 		Region: c.Region, Shard: shard, Relay: c.Relay, Data: c.Data,
 		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Log: c.logger(),

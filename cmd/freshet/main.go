@@ -49,6 +49,10 @@ func main() {
 	command.FatalIfErrorf(command.Run())
 }
 
+// outliveHangups keeps SIGHUP, which asks for a reload, from ending a node that
+// has no file or is not yet following it.
+func outliveHangups() { signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) }
+
 // logFlags are shared by the commands that run a node.
 type logFlags struct {
 	LogFormat string     `enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`

@@ -18,5 +18,6 @@ type listedNodeFlags struct {
 type relayCommand struct{ listedNodeFlags }
 
 func (c *relayCommand) Run(ctx context.Context) error {
+	outliveHangups()
 	return relay.Run(ctx, relay.Options{ConfigPath: c.Config, Name: c.Name, Data: c.Data, Listen: c.Listen, Log: c.logger()})
 }

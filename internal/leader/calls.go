@@ -1,20 +1,26 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
-// Publish sends one request to its group's leader, and returns its version.
+// Publish sends one request to its group's leader, and returns its version. Rows without a
+// stamp are not sent again once they may have been taken: the repeat could land over a newer value.
 func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (version uint64, err error) {
+	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
+	var unknown error
 	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader freshetv1.PublishServiceClient) error {
 		stream, err := leader.PublishToGroup(ctx)
 		if err != nil {
@@ -24,10 +30,15 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 			return err
 		}
 		answer, err := stream.Recv()
+		if !repeatable && Passing(err) && status.Code(err) != codes.ResourceExhausted {
+			unknown = status.Errorf(codes.Unavailable, "group %d may or may not have published the rows (%s): "+
+				"give publishes a stamp, so that they can be retried", request.Group, status.Convert(err).Message())
+			return nil
+		}
 		version = answer.GetVersion()
 		return err
 	})
-	return version, err
+	return version, cmp.Or(err, unknown)
 }
 
 // OpenWriter moves a writer to a new epoch in every group. The epoch is a

@@ -28,7 +28,7 @@ links: [{from: training, to: away, budget: 1Gbps}]
 `
 
 // startOrigin runs three nodes in this process, with no region, and requires that they stop cleanly.
-func startOrigin(t testing.TB) *client.Publisher {
+func startOrigin(t testing.TB) (_ *client.Publisher, address string) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -58,7 +58,7 @@ func startOrigin(t testing.TB) *client.Publisher {
 	publisher, err := client.NewPublisher(ctx, []string{addresses[0].(string)}, "trainer")
 	must(err)
 	t.Cleanup(func() { publisher.Close() })
-	return publisher
+	return publisher, addresses[0].(string)
 }
 
 // items returns a batch of consecutive ids.
@@ -71,7 +71,7 @@ func items(first, count int) client.Batch {
 }
 
 func TestOneAddressFindsAllLeadersAndNodesStopCleanlyUnderLoad(t *testing.T) {
-	publisher := startOrigin(t)
+	publisher, _ := startOrigin(t)
 	if _, err := publisher.Publish(t.Context(), items(0, 1000)); err != nil {
 		t.Fatal(err)
 	}
@@ -105,7 +105,7 @@ func TestIntakeFirstHoldsBackAndThenRefuses(t *testing.T) {
 // BenchmarkPublish reports the CPU time of three nodes and the client together, without feeds.
 func BenchmarkPublish(b *testing.B) {
 	const model, rows = 1 << 20, 8192
-	publisher := startOrigin(b)
+	publisher, _ := startOrigin(b)
 	receipts := make(chan *client.Receipt, 8)
 	batch := items(0, rows)
 	publish := func(first int) {
