@@ -55,7 +55,13 @@ func TestALaggingMemberCatchesUpFromALargeSnapshotUnderLoad(t *testing.T) {
 	for next < 4*rows { // so that the log no longer reaches back to the laggard
 		c.must(load())
 	}
-	stopLoading, stopTraining := c.inBackground(load), c.inBackground(func() error { return trainer.step(c.ctx) })
+	burst := func() (err error) {
+		for i := 0; i < 32 && err == nil; i++ {
+			err = load()
+		}
+		return err
+	}
+	stopLoading, stopTraining := c.inBackground(burst), c.inBackground(func() error { return trainer.step(c.ctx) })
 	c.must(laggard.Start())
 	c.await(func() error {
 		if _, err := get(laggard, "/readyz"); err != nil || !strings.Contains(laggard.Log(100), "snapshot loaded") {

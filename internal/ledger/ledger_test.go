@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -130,8 +131,11 @@ func FuzzApply(f *testing.F) {
 	f.Add(seeds.entry(stamp(1, 1), 1))
 	f.Add(seeds.entry(stamp(1, 0), 0))
 	f.Add(appendNote(nil, 1, []byte("note")))
+	f.Add(seeds.BeginDigest(1))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		l := newFixture(t)
+		l.Confirm(0)
+		defer l.stepDigest()
 		l.apply(stamp(1, 0), 0, nil)
 		if before := l.version; len(entry) > 0 {
 			if _, err := l.Apply(0, entry); err != nil && l.version != before {
@@ -151,4 +155,38 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Add(saved.Bytes())
 	f.Fuzz(func(t *testing.T, image []byte) { _ = newFixture(t).Load(0, bytes.NewReader(image)) })
+}
+
+// FuzzPublish takes a trainer's bytes all the way: what is accepted must be read back as it was sent.
+func FuzzPublish(f *testing.F) {
+	f.Add(uint8(row.FP16), uint8(2), []byte{1, 2}, []byte{3}, []byte{1, 0, 2, 0, 3, 0, 4, 0}, []byte{})
+	f.Add(uint8(row.FP32), uint8(0), []byte{1}, []byte{}, []byte{1, 0, 2, 0}, []byte{7})
+	f.Fuzz(func(t *testing.T, format, dimension uint8, ids, deletes, values, importance []byte) {
+		formats := []row.Format{row.FP32, row.FP16, row.BF16, row.Int8}
+		b := batch.Batch{Table: row.NewTable("items", formats[format%4], int(dimension)), Values: values}
+		for _, id := range ids {
+			b.IDs = append(b.IDs, uint64(id))
+		}
+		for _, id := range deletes {
+			b.Deletes = append(b.Deletes, uint64(id))
+		}
+		for _, top := range importance {
+			b.Importance = append(b.Importance, math.Float32frombits(uint32(top)*0x01010101))
+		}
+		entry, err := Publish(noon, Stamp{}, b, shape, 0)
+		if err != nil || !b.Table.Valid() {
+			return
+		}
+		l := newFixture(t)
+		if _, err := l.Apply(0, entry); err != nil {
+			t.Fatalf("a batch that passed its checks was refused in the log: %v", err)
+		}
+		for i := range b.Len() {
+			l.View().Read(b.Table, []row.Key{b.Table.Key(b.ID(i))}, func(_ int, got row.Row) {
+				if !bytes.Equal(got.Value, b.Value(i)) {
+					t.Errorf("id %d was sent as %x, and is %x", b.ID(i), b.Value(i), got.Value)
+				}
+			})
+		}
+	})
 }

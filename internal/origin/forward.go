@@ -38,7 +38,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	release, err := o.intake.hold(2 * (len(whole.Values) + 8*whole.Len()))
+	release, err := o.intake.forward(2 * (len(whole.Values) + 8*whole.Len()))
 	if err != nil {
 		return nil, asStatus(err)
 	}

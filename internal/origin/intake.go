@@ -9,14 +9,19 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/group"
 	"github.com/larkfeed/freshet/internal/ledger"
 )
 
 const (
-	proposedBytes = 128 << 20
-	heldBytes     = 512 << 20
+	proposedBytes  = 128 << 20
+	heldBytes      = 512 << 20
+	forwardedBytes = 256 << 20
+	// maxCalls is for each of the two publishing methods. A client has a stream for each group.
+	maxCalls = 4096
 	// requestOverhead keeps tiny requests from being free.
 	requestOverhead = 4 << 10
 	// A group that is busy is asked again every busyPause, for up to busyPatience.
@@ -26,24 +31,53 @@ const (
 
 // intake bounds the memory of publishes. Past proposedBytes a request waits, and
 // its stream is not read, which slows its trainer. Past heldBytes it is refused.
-type intake struct{ held, proposed *semaphore.Weighted }
+//
+// Publishes that are passed on to leaders have limits of their own. Their parts
+// come back to this node, and would otherwise find the room taken by those that wait for them.
+type intake struct {
+	held, proposed, forwarded *semaphore.Weighted
+	// calls is by method. Each call may be receiving a request that is not yet counted in bytes.
+	calls map[string]*semaphore.Weighted
+}
 
 func newIntake() *intake {
-	return &intake{held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes)}
+	return &intake{
+		held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes), forwarded: semaphore.NewWeighted(forwardedBytes),
+		calls: map[string]*semaphore.Weighted{
+			freshetv1.PublishService_Publish_FullMethodName:        semaphore.NewWeighted(maxCalls),
+			freshetv1.PublishService_PublishToGroup_FullMethodName: semaphore.NewWeighted(maxCalls),
+		},
+	}
 }
 
-// hold counts a request until release is called.
-func (in *intake) hold(bytes int) (release func(), err error) {
-	weight := int64(bytes + requestOverhead)
-	if !in.held.TryAcquire(weight) {
-		return nil, fmt.Errorf("%w: the node holds %d MiB of unanswered publishes: send this one again later", group.ErrBusy, heldBytes>>20)
+// enter counts a call for as long as it lasts. gRPC asks before it reads any request.
+func (in *intake) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
+	calls := in.calls[call.FullMethodName]
+	if calls == nil {
+		return ctx, nil
 	}
-	return func() { in.held.Release(weight) }, nil
+	if !calls.TryAcquire(1) {
+		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d publishing calls open: close some publishers, or try again later", maxCalls)
+	}
+	context.AfterFunc(ctx, func() { calls.Release(1) })
+	return ctx, nil
 }
+
+// hold counts a request against a limit until release is called.
+func hold(limit *semaphore.Weighted, bytes int) (release func(), err error) {
+	weight := int64(bytes + requestOverhead)
+	if !limit.TryAcquire(weight) {
+		return nil, fmt.Errorf("%w: the node has no room for more unanswered publishes: send this one again later", group.ErrBusy)
+	}
+	return func() { limit.Release(weight) }, nil
+}
+
+// forward is hold for a publish that is about to be passed on.
+func (in *intake) forward(bytes int) (release func(), err error) { return hold(in.forwarded, bytes) }
 
 // admit is hold for an entry that is about to be proposed.
 func (in *intake) admit(ctx context.Context, bytes int) (release func(), err error) {
-	unhold, err := in.hold(bytes)
+	unhold, err := hold(in.held, bytes)
 	if err != nil {
 		return nil, err
 	}

@@ -88,12 +88,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer claim.Close()
-	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
+	o := newOrigin(watcher, self, options.Log)
+	defer o.replica.Close()
+	listener, err := port.Listen(cmp.Or(options.Listen, self.Address),
+		grpc.InTapHandle(o.intake.enter), grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
 	if err != nil {
 		return err
 	}
-	o := newOrigin(watcher, self, options.Log)
-	defer o.replica.Close()
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}

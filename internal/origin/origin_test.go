@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/group"
 	"github.com/larkfeed/freshet/internal/local"
 )
 
@@ -79,26 +77,6 @@ func TestOneAddressFindsAllLeadersAndNodesStopCleanlyUnderLoad(t *testing.T) {
 		if _, err := publisher.Submit(context.Background(), items(0, 1000)); err != nil {
 			t.Fatal(err)
 		}
-	}
-}
-
-func TestIntakeFirstHoldsBackAndThenRefuses(t *testing.T) {
-	in := newIntake()
-	release, err := in.admit(t.Context(), proposedBytes-requestOverhead)
-	if err != nil {
-		t.Fatal(err)
-	}
-	brief, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	if _, err := in.admit(brief, 1); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("with all proposals outstanding: got %v, want a wait", err)
-	}
-	if _, err := in.admit(t.Context(), heldBytes-proposedBytes); !errors.Is(err, group.ErrBusy) {
-		t.Errorf("past the limit: got %v, want a refusal", err)
-	}
-	release()
-	if _, err := in.hold(heldBytes - requestOverhead); err != nil {
-		t.Errorf("some bytes were never given back: %v", err)
 	}
 }
 

@@ -25,6 +25,8 @@ type pair struct {
 	now               time.Duration
 	origin, relay     *Node
 	toRelay, toOrigin *Peer
+	// forged: an end has been given a frame that the other never sent, so either may rightly hang up.
+	forged bool
 }
 
 func newPair(t testing.TB) *pair {
@@ -49,7 +51,7 @@ func (p *pair) run(t testing.TB, seconds int, tap func(frame []byte) []byte) {
 		p.origin.Tick(p.now)
 		p.relay.Tick(p.now)
 		for _, ends := range [][2]*Peer{{p.toRelay, p.toOrigin}, {p.toOrigin, p.toRelay}} {
-			if err := ends[1].Receive(p.now, tap(ends[0].Next(p.now, nil, math.Inf(1)))); err != nil {
+			if err := ends[1].Receive(p.now, tap(ends[0].Next(p.now, nil, math.Inf(1)))); err != nil && !p.forged {
 				t.Fatal(err)
 			}
 		}
@@ -129,6 +131,7 @@ func FuzzReceive(f *testing.F) {
 		p := newPair(t)
 		exchange(t, p, func(frame []byte) []byte {
 			if at--; at == math.MaxUint8 {
+				p.forged = true
 				_, _ = p.toRelay.Receive(p.now, data), p.toOrigin.Receive(p.now, data)
 			}
 			return frame

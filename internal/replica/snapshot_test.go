@@ -57,3 +57,25 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+// FuzzApplyNote requires that no note, however wrong, keeps a row from its region once the follower leads.
+func FuzzApplyNote(f *testing.F) {
+	leader := newPair(f)
+	leader.origin.options.Self.Incarnation++
+	leader.publish(5)
+	leader.run(f, 5, untouched)
+	f.Add(leader.origin.Copy(0).TakeNote())
+	f.Fuzz(func(t *testing.T, note []byte) {
+		p := newPair(t)
+		follower := p.origin.Copy(0)
+		follower.SetLeading(false)
+		p.publish(5)
+		p.publish(6)
+		follower.ApplyNote(0, note)
+		follower.SetLeading(true)
+		p.run(t, 5, untouched)
+		if got, want := p.relay.Copy(0).Digest(row.Range{}), follower.Digest(row.Range{}); got != want {
+			t.Errorf("the region's rows digest to %x, not %x", got, want)
+		}
+	})
+}

@@ -4,7 +4,10 @@ import (
 	"math"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/wire"
 )
 
 func TestThinningKeepsExpectedCounts(t *testing.T) {
@@ -38,4 +41,20 @@ func TestThinningKeepsExpectedCounts(t *testing.T) {
 	if math.Abs(hot/hotReads-1) > 0.05 || math.Abs(cold/coldRows-1) > 0.05 {
 		t.Errorf("counted %.0f of %d reads of the hot row, and %.0f of %d others", hot, hotReads, cold, coldRows)
 	}
+}
+
+func FuzzCounts(f *testing.F) {
+	seed, _ := proto.Marshal(&wire.Reads{Bits: 12, PrefixGaps: []uint64{5, 9}, Counts: []uint32{1, 300}})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var report wire.Reads
+		if proto.Unmarshal(encoded, &report) != nil {
+			return
+		}
+		for keys, count := range Counts(&report) {
+			if first, last := keys.Keys(); first > last || count < 0 {
+				t.Errorf("%v lookups of keys %x to %x", count, first, last)
+			}
+		}
+	})
 }
