@@ -49,7 +49,8 @@ whole round trip at any moment, and beyond 50 ms that is more than the margin.
 | leases moved five times | 0.989 | 0.984 |
 | 67 Mbit/s lowered to 66, then 5 | 0.993 | 0.983 |
 
-10 Gbit/s was run only on a simulated clock, in `internal/budget`.
+At 10 Gbit/s, on a quiet machine of 8 cores, the peak was 0.994 and use 0.993 with the tbf only counting.
+With it shaping, and so splitting every segment, use was 0.28.
 
 ## Two wrong guesses, both in f0a2390
 

@@ -1,0 +1,58 @@
+# Routes through other regions
+
+One link cannot carry every change, but a region in a mesh of four has four. So each partition enters one
+region from the origin and is passed on. Three things had to be decided: where it enters, what happens when
+that fails, and how a region comes back.
+
+## Where a partition enters
+
+Every relay works out the same plan from the configuration, by placing partitions one at a time where they
+add least to the sum of load²/budget. A controller that moves partitions by measured load was not built:
+it would need a place to run and messages across the links, and could itself fail. The price is that a
+link which is up but slower than its budget is not routed round.
+
+The sum is over *shares* of links. "Partition modulo regions" looks even, but a leader may use only its
+groups' share of a link and a relay only its own. With 24 partitions in 6 groups it would send each group
+through two of four regions. The first search went in partition order and stuck in a local minimum, with 7
+partitions on some links and 5 on others. Group by group it finds 6 on each link, 1 from each group and 3
+from each relay. 1,024 partitions over 8 regions take 31 ms.
+
+## Failing over and coming back
+
+Each partition ranks the regions. The next in rank takes it from the origin after 1.5 s, the one after that
+after 3 s, and so on, so that only one does. A relay's offer carries its hops and its frontier's age.
+
+- **Ages are compared with each other, not with the target.** The first design let a region offer only
+  while it was not behind. Then an overloaded or empty cluster has no offers, every region goes to the
+  origin, and a shared egress must carry four copies just when it is shortest.
+- **Two hops are not enough.** A region cut from the origin, in a partial mesh, may have only neighbours
+  that are two hops out themselves. Routes may now be four hops long. Random cuts in `internal/route`'s tests
+  found that three starve a region, and that two regions could take turns following each other for ever.
+- **With a shared egress, a returning region catches up from its stand-ins** before it takes its partitions back.
+- **A returning region waits 3 s for its planned source** (4ed9c79). Before that the logs showed it taking every
+  partition from whichever neighbour connected first, at which the origin drops the bases that it has kept.
+
+## Measured
+
+The reference workload at 256 MB, one run to a machine of 8 cores, in model seconds. The mesh recoveries
+had 5 minutes of warm-up.
+
+| | target | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|---|
+| `mesh`, speed 1, 80 ms, 3 minutes: mean, p99 | 2, 5 | 0.036, 0.56 | | |
+| `direct`: mean | | 22.8 | 22.4 | 22.3 |
+| `shared-egress`: mean | | 27.9 | 28.0 | 27.6 |
+| the one over the other | 1.25 | 1.226 | 1.249 | 1.234 |
+| `shared-egress-storm`: the others' rise; ready after | 10% | 4.9%; 405 | | |
+| `storm` in a mesh: ready after (seed 2 with 80 ms) | 300 | 188 | 205 | |
+| `cold-region` in a mesh: ready after (likewise) | 900 | 594 | 600 | |
+| the others' rise in that `storm` | 10% | **850%** | **160%** | |
+| the others' rise in that `cold-region` | 10% | **460%** | **96%** | |
+
+**The last two rows miss.** In a mesh the other regions get a quarter of their partitions through the one
+that fails. Those stand still for the 1.5 s that a stand-in waits, and after a cut for 4 s more until the
+silence is noticed; at speed 10 that is 55 model seconds. Their means over the whole run were 0.06 to 0.47 s,
+and the rise is large because the usual mean is so small. Noticing a cut fast enough would reroute on every hiccup.
+
+The shared egress only just meets its target. One order of rows has to serve four regions' different
+lookups, which is the likely cause, but that was not measured apart.
