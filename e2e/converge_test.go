@@ -21,7 +21,7 @@ const tightBudget config.Rate = 400e3
 func (c cluster) outrun(t *trainer) {
 	c.t.Helper()
 	c.await(func() error {
-		for range 10 {
+		for range 25 { // enough to change most rows again while they wait
 			c.must(t.step(c.ctx))
 		}
 		return c.checkBacklogs(func(rows uint64) bool { return rows > 10*rowsInBatch })

@@ -96,7 +96,7 @@ func TestMembersThatAllDifferMendNoRegion(t *testing.T) {
 		c.awaitWarning("members_differ", node.Name)
 	}
 	c.awaitWhole()
-	if output, err := c.command("verify"); err == nil || strings.Count(output, "no two members agree") != 3 {
+	if output, err := c.command("verify"); err == nil || strings.Count(output, "no majority") != 3 {
 		t.Errorf("verify ended with %v:\n%s", err, output)
 	}
 	c.must(trainer.checkHost(c.ctx, c.Hosts[0].Address))

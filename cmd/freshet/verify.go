@@ -26,7 +26,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	for _, found := range response.Divergences {
 		outcome := "the other two members agreed, and it is taking theirs"
 		if !found.Outvoted {
-			outcome, incomplete = "no two members agree, so nothing was changed", errors.New("the origin's members disagree: freshet status says what to do")
+			outcome, incomplete = "there is no majority, so nothing was changed", errors.New("the origin's members disagree: freshet status says what to do")
 		}
 		fmt.Printf("%s has different rows in group %d: %s.\n", found.Node, found.Group, outcome)
 	}

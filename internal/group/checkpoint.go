@@ -105,6 +105,8 @@ type imageHeader struct {
 	Roster roster
 	// Term is one by which At was committed. Leaders of earlier terms may lack it.
 	Term uint64
+	// CopiedFrom is the member's; see compare.go.
+	CopiedFrom string
 }
 
 func (h imageHeader) writeTo(w io.Writer) error {
@@ -129,7 +131,7 @@ func (g *group) checkpointName() string { return fmt.Sprintf("group-%d", g.numbe
 
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {
-	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term}
+	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
 	var image Image
 	m.onMachine(func(time.Duration) { image = m.machine.Freeze() }, func(time.Duration) {
 		then(image, func(w io.Writer) error {
@@ -176,7 +178,7 @@ func (g *group) loadCheckpoint(now time.Duration, id uint64) (header imageHeader
 // startFrom brings the member in line with a checkpoint that the machine has loaded.
 // No write may be on its way. It returns what the log must be told, if anything.
 func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
-	m.handed, m.saved, m.roster = saved.At, saved.At.Index, saved.Roster
+	m.handed, m.saved, m.roster, m.copiedFrom = saved.At, saved.At.Index, saved.Roster, saved.CopiedFrom
 	m.learn(saved.Roster)
 	m.hard.Commit = max(m.hard.Commit, saved.At.Index)
 	if saved.Term > m.hard.Term {

@@ -7,7 +7,8 @@ package group
 // two agree against it, it gives up its data, as it would a damaged disk.
 //
 // A round follows each load of a checkpoint or snapshot, which is how wrong rows
-// get in, and comes before each audit of the regions.
+// get in, and comes before each audit of the regions. A member that has just copied
+// its rows from another proves nothing by agreeing with it, so those two are no majority.
 
 import (
 	"fmt"
@@ -76,40 +77,61 @@ func (m *member) anyUncompared(now time.Duration) bool {
 	return found
 }
 
-// judge holds the member's last digest against those of the other voters.
-func (m *member) judge(now time.Duration) {
+// verdicts is how the other voters' digests stand to a member's.
+type verdicts struct {
+	// vouched: one agrees, and neither has its rows from the other.
+	vouched bool
+	// awaited: one that is up has no digest of the round.
+	awaited   bool
+	differing []string
+}
+
+func (m *member) gatherVerdicts(now time.Duration) (v verdicts) {
 	own := m.condition.Digest
-	if own.Round == 0 {
-		return
-	}
-	var agreeing, awaited int
-	var others []string
-	var sums []uint64
 	for _, s := range m.known.Seats {
 		switch a := m.answers[s.Node]; {
 		case !s.Voter || !m.up(now, s.Node) || a.ID != s.ID:
 		case a.Digest.Round != own.Round:
-			awaited++
-		case a.Digest == own:
-			agreeing++
-		default:
-			others, sums = append(others, s.Node), append(sums, a.Digest.Sum)
+			v.awaited = true
+		case a.Digest != own:
+			v.differing = append(v.differing, s.Node)
+		case s.Node != m.copiedFrom:
+			m.copiedFrom = ""
+			v.vouched = v.vouched || a.CopiedFrom != m.name()
 		}
 	}
-	switch {
-	case agreeing > 0:
+	return v
+}
+
+// majority reports whether two other nodes agree, each by itself.
+func (m *member) majority(nodes []string) bool {
+	if len(nodes) < 2 {
+		return false
+	}
+	a, b := m.answers[nodes[0]], m.answers[nodes[1]]
+	return a.Digest == b.Digest && a.CopiedFrom != nodes[1] && b.CopiedFrom != nodes[0]
+}
+
+// judge holds the member's last digest against those of the other voters.
+func (m *member) judge(now time.Duration) {
+	round := m.condition.Digest.Round
+	if round == 0 {
+		return
+	}
+	switch v := m.gatherVerdicts(now); {
+	case v.vouched:
 		m.disagreeing = nil
-		m.endAudit(own.Round, m.machine.Audit)
-	case len(sums) == 2 && sums[0] == sums[1]:
-		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = own.Round, m.outvoted+1, now, nil
+		m.endAudit(round, m.machine.Audit)
+	case m.majority(v.differing):
+		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
-		m.vacate(fmt.Sprintf("its rows differ from those of %s, which agree", list(others)))
-	case len(others) > 0 && awaited == 0:
-		if m.disagreeing == nil {
-			m.log.Error("the members' rows differ, and no two agree", "others", others)
+		m.vacate(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)))
+	case !v.awaited:
+		if m.disagreeing == nil && v.differing != nil {
+			m.log.Error("the members' rows differ, and there is no majority", "others", v.differing)
 		}
-		m.disagreeing = others
-		m.endAudit(own.Round, func() {})
+		m.disagreeing = v.differing
+		m.endAudit(round, func() {})
 	}
 }
 
@@ -128,7 +150,7 @@ const rememberOutvoted = time.Hour
 func (g *group) divergence(now time.Duration) string {
 	switch {
 	case g.disagreeing != nil:
-		return fmt.Sprintf("its rows differ from those of %s, and no two members agree, so the regions are not audited: "+
+		return fmt.Sprintf("its rows differ from those of %s, and there is no majority, so the regions are not audited: "+
 			"start any member that is down, or else publish the model again", list(g.disagreeing))
 	case g.outvoted > 0 && now-g.outvotedAt < rememberOutvoted:
 		return "its rows differed from the other two members' under good checksums, so it gave them up for theirs: check this machine's memory and disk"

@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/disk"
 )
 
 // forge changes every value in an image.
@@ -27,6 +29,7 @@ func (w *world) restartForged(forgeries ...byte) {
 	w.forged = true
 	for i, m := range w.machines {
 		m.process, m.forgery = nil, forgeries[i]
+		m.cold = i > 0 // so that the first seat wins the election
 		m.start()
 	}
 	w.run(100 * time.Millisecond)
@@ -73,6 +76,28 @@ func TestWithNoMajorityNobodyGivesUpRowsOrAudits(t *testing.T) {
 			if s := m.process.status(0); !s.Disputed || s.Outvoted > 0 || !s.Voting || w.counts["audits"] != audits {
 				w.violate("after %d audits, %s has status %+v", w.counts["audits"]-audits, m.name, s)
 			}
+		}
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+// Two against one would otherwise destroy the only right copy.
+func TestAMemberThatCopiedWrongRowsIsNoSecondWitness(t *testing.T) {
+	w := newWorld(*from, 3, 1)
+	if err := w.play(func() {
+		w.begin()
+		w.run(5 * time.Second)
+		w.restartForged(1, 0, 0)
+		copier, keeper := w.machines[1], w.machines[2]
+		copier.process, copier.folder = nil, disk.NewMemory()
+		copier.start()
+		for range 2 {
+			w.run(20 * time.Second)
+			if s := keeper.process.status(0); !s.Disputed || s.Voters < 3 || keeper.process.watchers[0].differs() != "" {
+				w.violate("the member with the right rows has status %+v", s)
+			}
+			copier.stop(time.Second) // it must not forget where its rows came from
 		}
 	}); err != nil {
 		t.Error(err)

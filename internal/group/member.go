@@ -40,6 +40,8 @@ type member struct {
 	pending []pendingRoster
 	// saved is the index that the checkpoint covers.
 	saved uint64
+	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
+	copiedFrom string
 
 	// Until it is admitted the member takes no Raft message and sends none. After
 	// that it helps to elect only logs that reach floor. See rejoin.go.

@@ -51,6 +51,7 @@ type answer struct {
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
 	Digest     Digest
 	Uncompared bool
+	CopiedFrom string
 	// OutvotedIn is the last round that found the node's rows wrong.
 	OutvotedIn uint64
 }

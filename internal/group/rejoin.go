@@ -92,7 +92,7 @@ func (g *group) standing(now time.Duration) *answer {
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		a.Warm = g.condition.Warm && !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime
-		a.Digest, a.Uncompared = g.condition.Digest, m.uncompared()
+		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
 		}

@@ -62,6 +62,7 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 				m.restart(nil)
 			default:
 				m.log.Info("snapshot loaded", "index", header.At.Index)
+				m.condition = Condition{} // its digest was of the rows that have gone
 				m.restart(m.startFrom(header))
 			}
 		})
@@ -85,7 +86,7 @@ func (m *member) download(from string, offered, era uint64) error {
 		if header.At.Index < offered || header.Roster.Era != era || !header.Roster.has(m.id) {
 			return errors.New("the snapshot is not the one that was offered")
 		}
-		header.Member = m.id
+		header.Member, header.CopiedFrom = m.id, from
 		diskErr = checkpoint.Write(m.node.options.Folder, name, name, func(w io.Writer) error {
 			if err := header.writeTo(w); err != nil {
 				return err

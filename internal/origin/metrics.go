@@ -17,7 +17,7 @@ var groupGauges = []struct {
 	{groupGauge("waiting", "1 if this node cannot play its part; /readyz says why."), func(s group.Status) uint64 { return oneIf(s.Waiting != "") }},
 	{groupGauge("voters", "Voters in the group. Below 3, one more failure stops it."), func(s group.Status) uint64 { return uint64(s.Voters) }},
 	{groupGauge("outvoted", "Times since its start that this node gave up rows which differed from the other two members'."), func(s group.Status) uint64 { return s.Outvoted }},
-	{groupGauge("disputed", "1 if the members' rows differ, and no two agree."), func(s group.Status) uint64 { return oneIf(s.Disputed) }},
+	{groupGauge("disputed", "1 if the members' rows differ, and there is no majority."), func(s group.Status) uint64 { return oneIf(s.Disputed) }},
 	{groupGauge("term", "The Raft term."), func(s group.Status) uint64 { return s.Term }},
 	{groupGauge("last_index", "The last entry in this node's log."), func(s group.Status) uint64 { return s.Last }},
 	{groupGauge("applied_index", "The last entry handed to the ledger."), func(s group.Status) uint64 { return s.Applied }},

@@ -751,7 +751,7 @@ type Divergence struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// True: the other two agreed, and the node gave up its rows for theirs.
-	// False: no two agree, so nothing was changed and the regions were not audited.
+	// False: there is no majority, so nothing was changed and the regions were not audited.
 	Outvoted      bool `protobuf:"varint,3,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
