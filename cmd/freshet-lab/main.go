@@ -14,15 +14,17 @@ import (
 
 	"github.com/larkfeed/freshet/lab/binary"
 	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/serving"
 	"github.com/larkfeed/freshet/lab/slice"
 )
 
 type commands struct {
-	Run   runCommand   `cmd:"" help:"Run a scenario. Exits non-zero if a promise is broken or an expectation missed."`
-	List  listCommand  `cmd:"" help:"List the scenarios."`
-	Build buildCommand `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
-	Drive slice.Drive  `cmd:"" help:"Play one slice of a workload against a cluster that is already up."`
-	Merge slice.Merge  `cmd:"" help:"Merge the results of a run's slices."`
+	Run   runCommand      `cmd:"" help:"Run a scenario. Exits non-zero if a promise is broken or an expectation missed."`
+	List  listCommand     `cmd:"" help:"List the scenarios."`
+	Build buildCommand    `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
+	Serve serving.Command `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
+	Drive slice.Drive     `cmd:"" help:"Play one slice of a workload against a cluster that is already up."`
+	Merge slice.Merge     `cmd:"" help:"Merge the results of a run's slices."`
 }
 
 func main() {

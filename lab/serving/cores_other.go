@@ -1,0 +1,11 @@
+//go:build !linux
+
+package serving
+
+import "errors"
+
+func divideCores(int) (cores, error) {
+	return cores{}, errors.New("only Linux can confine a process to some cores")
+}
+
+func (coreSet) run(start func() error) error { return start() }

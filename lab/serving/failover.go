@@ -1,0 +1,60 @@
+package serving
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/traffic"
+)
+
+// measureFailover times a ranker's lookups, with the client's defaults, from
+// just before one of its two hosts fails until that host serves again.
+func (b *bench) measureFailover(ctx context.Context) error {
+	faults := []struct {
+		name       string
+		harm, undo func() error
+	}{
+		{"host stalls", b.node.Pause, b.node.Resume},
+		{"host dies", func() error { b.node.Kill(); return nil }, func() error { return b.cores.server.run(b.node.Start) }},
+	}
+	for range b.Rounds {
+		for _, fault := range faults {
+			reader, err := b.dialBothHosts(ctx)
+			if err != nil {
+				return err
+			}
+			seen, err := b.timeLookups(ctx, reader, func() error {
+				time.Sleep(b.Length / 8)
+				err := fault.harm()
+				time.Sleep(b.Length)
+				return errors.Join(err, fault.undo(), b.awaitLevel(ctx))
+			})
+			if err = errors.Join(err, reader.Close()); err != nil {
+				return fmt.Errorf("%s: %w", fault.name, err)
+			}
+			b.say("%-12s %v, none failed", fault.name, seen)
+		}
+	}
+	return nil
+}
+
+// dialBothHosts returns a reader that has been seen to use both hosts, so that the fault will strike it.
+func (b *bench) dialBothHosts(ctx context.Context) (reader traffic.FreshetReader, err error) {
+	if reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site)); err != nil {
+		return reader, err
+	}
+	answered := map[string]bool{}
+	return reader, await(ctx, func() error {
+		answers, err := reader.Lookup(ctx, table, b.model.draw(1))
+		if err != nil {
+			return err
+		}
+		if answered[answers[0].Host] = true; len(answered) < 2 {
+			return fmt.Errorf("only %s answers", answers[0].Host)
+		}
+		return nil
+	})
+}
