@@ -30,6 +30,8 @@ type runCommand struct {
 	Coding      *string `group:"System" placeholder:"delta" help:"delta or raw."`
 	NoBound     *bool   `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
 	Regions     *int    `group:"System" placeholder:"4" help:"How many regions there are."`
+	Shards      *int    `group:"System" placeholder:"2" help:"How many shards each region has."`
+	Copies      *int    `group:"System" placeholder:"2" help:"How many hosts hold each shard, in every region."`
 	Freshet     string  `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	RedisServer string  `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
@@ -81,10 +83,17 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.Coding, c.Coding)
 	assign(&s.NoBound, c.NoBound)
 	assign(&s.Regions, c.Regions)
+	assign(&s.Shards, c.Shards)
 	assign(&s.Topology, c.Topology)
 	assign(&s.BudgetScale, c.BudgetScale)
 	assign(&s.RoundTrip, c.RTT)
 	assign(&s.Loss, c.Loss)
+	if c.Copies != nil {
+		s.Copies = map[string]int{}
+		for _, region := range s.RegionNames() {
+			s.Copies[region] = *c.Copies
+		}
+	}
 }
 
 func assign[T any](field, flag *T) {

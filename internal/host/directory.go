@@ -227,7 +227,7 @@ func askRelay(ctx context.Context, address, region string) (*freshetv1.DescribeR
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
+	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, err)

@@ -25,9 +25,6 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 )
 
-// tickEvery is how often the replica is told the time.
-const tickEvery = 20 * time.Millisecond
-
 // Share is this node's part of every budget out of its site.
 type Share = budget.Share
 
@@ -50,12 +47,13 @@ type peer interface {
 
 // Exchange holds all of a node's feed connections. It is safe for concurrent use.
 type Exchange struct {
-	hello    hello
-	log      *slog.Logger
-	connect  func(remote replica.Identity, wake func()) peer
-	tick     func(now time.Duration)
-	throttle *throttle
-	changed  chan struct{} // remotes has changed
+	hello     hello
+	log       *slog.Logger
+	connect   func(remote replica.Identity, wake func()) peer
+	tick      func(now time.Duration)
+	tickEvery time.Duration
+	throttle  *throttle
+	changed   chan struct{} // remotes has changed
 
 	mu        sync.Mutex
 	remotes   []Remote
@@ -67,13 +65,14 @@ type Exchange struct {
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
-		hello:    hello{Protocol: protocol, Shape: shape, Node: self},
-		log:      log,
-		connect:  func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
-		tick:     node.Tick,
-		throttle: newThrottle(),
-		changed:  make(chan struct{}, 1),
-		sessions: map[seat]*session{},
+		hello:     hello{Protocol: protocol, Shape: shape, Node: self},
+		log:       log,
+		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
+		tick:      node.Tick,
+		tickEvery: node.TickEvery(),
+		throttle:  newThrottle(),
+		changed:   make(chan struct{}, 1),
+		sessions:  map[seat]*session{},
 	}
 }
 
@@ -111,7 +110,7 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	tasks.Go(func() { every(ctx, tickEvery, func() { x.tick(clock.Now()) }) })
+	tasks.Go(func() { every(ctx, x.tickEvery, func() { x.tick(clock.Now()) }) })
 	tasks.Go(func() { x.throttle.run(ctx) })
 	tasks.Go(func() { x.dialAll(ctx) })
 	for {

@@ -37,6 +37,22 @@ func (h currentHealth) Check(ctx context.Context, request *grpc_health_v1.Health
 	return &grpc_health_v1.HealthCheckResponse{Status: h.port.servingStatus()}, nil
 }
 
+func (h currentHealth) List(ctx context.Context, request *grpc_health_v1.HealthListRequest) (*grpc_health_v1.HealthListResponse, error) {
+	h.port.publishHealth()
+	return h.Server.List(ctx, request)
+}
+
+// Watch has the state published for as long as it lasts. A node that nobody watches does not wake for it.
+func (h currentHealth) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	h.port.publishHealth()
+	go func() {
+		for ticks := time.Tick(healthEvery); stream.Context().Err() == nil; <-ticks {
+			h.port.publishHealth()
+		}
+	}()
+	return h.Server.Watch(request, stream)
+}
+
 func (p *Port) servingStatus() grpc_health_v1.HealthCheckResponse_ServingStatus {
 	if p.Ready() != nil {
 		return grpc_health_v1.HealthCheckResponse_NOT_SERVING
@@ -46,22 +62,11 @@ func (p *Port) servingStatus() grpc_health_v1.HealthCheckResponse_ServingStatus 
 
 // publishHealth gives the node as a whole, and each of its services, the same status.
 func (p *Port) publishHealth() {
+	p.publishing.Lock()
+	defer p.publishing.Unlock()
 	status := p.servingStatus()
 	p.health.SetServingStatus("", status)
 	for service := range p.GRPC.GetServiceInfo() {
 		p.health.SetServingStatus(service, status)
-	}
-}
-
-func (p *Port) watchHealth(ctx context.Context) {
-	ticker := time.NewTicker(healthEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			p.publishHealth()
-		}
 	}
 }

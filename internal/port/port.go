@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,7 @@ type Port struct {
 	listener        *net.TCPListener
 	rpc, web, feeds *branch
 	health          *health.Server
+	publishing      sync.Mutex // so that an older state of health never replaces a newer
 }
 
 // Listen opens the port. Connections wait in the kernel until Serve is called.
@@ -92,7 +94,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
 	tasks.Go(func() error { return p.accept(ctx) })
 	tasks.Go(func() error {
-		p.watchHealth(ctx)
+		<-ctx.Done()
 		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close())
 		p.GRPC.Stop()
 		return unless(closed, net.ErrClosed)

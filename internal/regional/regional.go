@@ -23,7 +23,7 @@ import (
 )
 
 // pollEvery is how often a node looks for a checkpoint to write, or a change of readiness to log.
-const pollEvery = 250 * time.Millisecond
+const pollEvery = 500 * time.Millisecond
 
 var errLoading = errors.New("loading its checkpoints")
 

@@ -155,8 +155,10 @@ func (r *relay) peers(cluster *config.Config) []link.Remote {
 }
 
 // Describe tells hosts and clients the shape of the cluster.
-func (r *relay) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+func (r *relay) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := r.watcher.Current().Describe(r.self.Name)
-	description.Hosts = r.monitor.Hosts()
+	if !request.WithoutHosts {
+		description.Hosts = r.monitor.Hosts()
+	}
 	return description, nil
 }

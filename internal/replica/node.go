@@ -135,7 +135,17 @@ func (n *Node) held(yield func(*Copy) bool) {
 	}
 }
 
-// Tick does all that depends on time passing. Call it about every 20 ms.
+// TickEvery returns how often to call Tick. All that a host does on a tick is
+// paced by pings or slower, and waking is most of what an idle process costs.
+func (n *Node) TickEvery() time.Duration {
+	const often, ticksPerPing = 20 * time.Millisecond, 4
+	if n.options.Self.Role == Host {
+		return max(often, n.options.pingEvery()/ticksPerPing)
+	}
+	return often
+}
+
+// Tick does all that depends on time passing.
 func (n *Node) Tick(now time.Duration) {
 	peers := n.connected()
 	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.remote.Role == Host })

@@ -45,6 +45,8 @@ const (
 	reportEvery    = time.Second
 )
 
+func (o *Options) pingEvery() time.Duration { return min(maxPingEvery, o.Target/pingsPerTarget) }
+
 // Next appends one frame to dst, or nothing if there is nothing to send. Call
 // it only when the frame can leave at once. bytesPerSecond is the connection's
 // share of its link, or +Inf.
@@ -89,13 +91,14 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 	p.rate, t.ping, t.pingArrived = bytesPerSecond, p.ping, p.pingArrived
 	frame, options := &wire.Frame{}, &p.node.options
 	if t.now >= p.nextPing {
-		frame.Ping, p.nextPing = p.pingAt(t.now), t.now+min(maxPingEvery, options.Target/pingsPerTarget)
+		frame.Ping, p.nextPing = p.pingAt(t.now), t.now+options.pingEvery()
 		if upstream := p.remote.Role == options.Self.Role-1; upstream && t.now >= p.nextReport && report != nil {
 			frame.Report, p.nextReport = report, t.now+reportEvery
 		}
 	}
-	if current := p.node.offer.Load(); current != p.offerSent {
-		frame.Offer, p.offerSent = current.message(), current
+	if p.lacksOffer() {
+		p.offerSent = p.node.offer.Load()
+		frame.Offer = p.offerSent.message()
 	}
 	for size := 0; len(p.outbox) > 0 && size < t.pace.Bytes; p.outbox = p.outbox[1:] {
 		frame.Messages = append(frame.Messages, p.outbox[0])
@@ -108,10 +111,13 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 func (p *Peer) tick(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now >= p.nextPing || p.offerSent != p.node.offer.Load() {
+	if now >= p.nextPing || p.lacksOffer() {
 		p.wake()
 	}
 }
+
+// lacksOffer is never true of a host, which takes rows from its relays whatever they offer.
+func (p *Peer) lacksOffer() bool { return p.remote.Role != Host && p.offerSent != p.node.offer.Load() }
 
 // Weight returns how many partitions are waiting to send.
 func (p *Peer) Weight() int {

@@ -22,6 +22,10 @@ import (
 	"github.com/larkfeed/freshet/lab/scenario"
 )
 
+// crowd is the hosts of a region above which each gets one core, as in a small
+// container. Or each would start threads for all of the machine's.
+const crowd = 100
+
 // Options says what to run, and where.
 type Options struct {
 	Setting scenario.Setting
@@ -107,6 +111,9 @@ func (c *Cluster) add(planned scenario.Node) error {
 		Environment: []string{node.Clock.Environment()},
 		LogPath:     filepath.Join(c.options.Logs, planned.Name+".log"),
 		Died:        func(err error) { c.options.Died(node, err) },
+	}
+	if planned.Role == scenario.Host && c.options.Setting.Shards*c.options.Setting.Copies[planned.Site] > crowd {
+		node.Environment = append(node.Environment, "GOMAXPROCS=1")
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node.Clock.Set(0)

@@ -12,8 +12,10 @@ import (
 
 const serverPort = "7400"
 
-// everywhere holds all addresses. Machine m of site s is 10.42.s.m.
-var everywhere = &net.IPNet{IP: net.IPv4(10, 42, 0, 0).To4(), Mask: net.CIDRMask(16, 32)}
+// everywhere holds all addresses. Machine m of site s is 10.s.0.0 plus m.
+var everywhere = &net.IPNet{IP: net.IPv4(10, 0, 0, 0).To4(), Mask: net.CIDRMask(8, 32)}
+
+const mostMachines = 1<<16 - 2
 
 type site struct {
 	*namespace
@@ -22,10 +24,10 @@ type site struct {
 }
 
 func (s *site) prefix(machine, bits int) *net.IPNet {
-	return &net.IPNet{IP: net.IPv4(10, 42, byte(s.number), byte(machine)).To4(), Mask: net.CIDRMask(bits, 32)}
+	return &net.IPNet{IP: net.IPv4(10, byte(s.number), byte(machine>>8), byte(machine)).To4(), Mask: net.CIDRMask(bits, 32)}
 }
 
-func (s *site) subnet() *net.IPNet { return s.prefix(0, 24) }
+func (s *site) subnet() *net.IPNet { return s.prefix(0, 16) }
 
 // device names the end of a cable that leads to s, in any other site.
 func (s *site) device() string { return fmt.Sprintf("site%d", s.number) }
@@ -99,8 +101,8 @@ func (s *sites) add(name string, mayLeave bool) (*Machine, error) {
 	if site == nil {
 		return nil, fmt.Errorf("no link names a site %q", name)
 	}
-	if site.machines == 254 {
-		return nil, fmt.Errorf("site %s is full: it has room for 254 machines", name)
+	if site.machines == mostMachines {
+		return nil, fmt.Errorf("site %s is full: it has room for %d machines", name, mostMachines)
 	}
 	space, err := newNamespace()
 	if err != nil {

@@ -35,7 +35,9 @@ type Node struct {
 }
 
 // RegionNames lists the regions.
-func (s Setting) RegionNames() []string { return regionNames[:s.Regions] }
+func (s Setting) RegionNames() []string {
+	return regionNames[:min(max(s.Regions, 0), len(regionNames))]
+}
 
 // Nodes lists the servers, each after those that feed it.
 func (s Setting) Nodes() []Node {

@@ -99,6 +99,10 @@ func (r *review) reviewUsage() {
 	r.set("origin_memory_ratio", float64(origin)/float64(r.Size))
 
 	first, last := snapshots[0], snapshots[len(snapshots)-1]
+	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
+		used := last.total(role).CPU - first.total(role).CPU
+		r.set(string(role)+"_cores", used.Seconds()/r.Real(last.at-first.at).Seconds()/float64(len(r.servers[role])))
+	}
 	var rows int
 	for _, c := range r.calls.since(r.start) {
 		if at := r.Model(c.ended.Sub(r.start)); at >= first.at && at < last.at {

@@ -20,6 +20,8 @@ const (
 	probeShare = 0.01
 	// shortestProbeGap is a real time. At low speeds the gap is a model second.
 	shortestProbeGap = 50 * time.Millisecond
+	// probeGapForEachHost, a real time too, spaces out the probes of a region with many hosts.
+	probeGapForEachHost = 2 * time.Millisecond
 	// scanEvery is how often each host is scanned whole.
 	scanEvery = 15 * time.Minute
 	// scanSilence is for how much real time a scan may bring nothing.
@@ -93,7 +95,8 @@ func (t *Traffic) members(r *region) []member {
 
 // probe asks each host of a region for a few rows, drawn uniformly, again and again.
 func (t *Traffic) probe(ctx context.Context, r *region, length time.Duration) {
-	gap := max(time.Second, time.Duration(float64(shortestProbeGap)*t.options.Speed))
+	realGap := max(shortestProbeGap, probeGapForEachHost*time.Duration(len(t.members(r))))
+	gap := max(time.Second, time.Duration(float64(realGap)*t.options.Speed))
 	rowsPerRound := probeShare * t.options.ReadRate * gap.Seconds() / float64(max(t.options.Slice.Count, 1))
 	random := rand.New(rand.NewPCG(t.options.Seed, xxh3.HashString(r.name)))
 	var probes sync.WaitGroup
@@ -103,7 +106,10 @@ func (t *Traffic) probe(ctx context.Context, r *region, length time.Duration) {
 			return
 		}
 		members := t.members(r)
-		for _, m := range members {
+		for i, m := range members {
+			if realGap > shortestProbeGap {
+				t.sleepUntil(ctx, due+gap*time.Duration(i)/time.Duration(len(members)))
+			}
 			if m.probing.CompareAndSwap(false, true) {
 				rows := t.drawHeld(random, m, min(max(int(rowsPerRound)/len(members), 1), workload.LookupRows))
 				probes.Go(func() { t.probeHost(ctx, m, rows) })

@@ -133,7 +133,9 @@ func (Format) EnumDescriptor() ([]byte, []int) {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Spares a relay from listing its hosts, of which there may be thousands.
+	WithoutHosts  bool `protobuf:"varint,1,opt,name=without_hosts,json=withoutHosts,proto3" json:"without_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DescribeRequest) GetWithoutHosts() bool {
+	if x != nil {
+		return x.WithoutHosts
+	}
+	return false
 }
 
 type DescribeResponse struct {
@@ -527,8 +536,9 @@ var File_freshet_v1_directory_proto protoreflect.FileDescriptor
 const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1afreshet/v1/directory.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\xe1\x03\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"6\n" +
+	"\x0fDescribeRequest\x12#\n" +
+	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\"\xe1\x03\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
