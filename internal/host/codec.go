@@ -1,7 +1,9 @@
 package host
 
 import (
+	"math/bits"
 	"runtime"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -35,7 +37,30 @@ func serverOptions() []grpc.ServerOption {
 
 // valueBuffers recycles the values of answers. Allocating them would have the
 // collector run all the time, given how little headroom a host has.
-var valueBuffers = mem.NewTieredBufferPool(4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
+var valueBuffers = new(dirtyPool)
+
+// dirtyPool is a mem.BufferPool that does not clear its buffers, as gRPC's own do:
+// a lookup writes every byte. It has a pool for each power of two, up to 4 MiB.
+type dirtyPool [23]sync.Pool
+
+func (p *dirtyPool) Get(length int) *[]byte {
+	class := bits.Len(uint(max(length, 1) - 1))
+	if class >= len(p) {
+		return new(make([]byte, length))
+	}
+	buffer, ok := p[class].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, 1<<class))
+	}
+	*buffer = (*buffer)[:length]
+	return buffer
+}
+
+func (p *dirtyPool) Put(buffer *[]byte) {
+	if class := bits.Len(uint(cap(*buffer))) - 1; class >= 0 && class < len(p) {
+		p[class].Put(buffer)
+	}
+}
 
 var valuesField = new(freshetv1.LookupResponse).ProtoReflect().Descriptor().Fields().ByName("values").Number()
 

@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,8 +77,9 @@ type host struct {
 type shard struct {
 	*regional.Node
 	// copies is indexed by partition, and nil outside the shard.
-	copies []*replica.Copy
-	holds  []partition.ID
+	copies  []*replica.Copy
+	holds   []partition.ID
+	batches sync.Pool
 }
 
 // Run runs a host until ctx ends, and returns nil after a clean stop.
@@ -209,6 +211,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 	}
 	node.Exchange.SetPeers(relaysOf(cluster, holds))
 	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds}
+	held.batches.New = func() any { return &batch{reader: node.Replica.NewReader()} }
 	for _, p := range holds {
 		held.copies[p] = node.Replica.Copy(p)
 	}

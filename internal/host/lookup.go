@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,9 +34,9 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 		return nil, status.Errorf(codes.InvalidArgument, "ids: %d are too many for one lookup in table %q: ask for at most %d at a time",
 			len(request.Ids), request.Table, most)
 	}
-	b := batches.Get().(*batch)
-	defer batches.Put(b)
-	if outside, ok := b.sort(held, table, request.Ids); !ok {
+	b := held.batches.Get().(*batch)
+	defer held.batches.Put(b)
+	if outside, ok := b.fill(held, table, request.Ids); !ok {
 		return nil, status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
 			outside, partition.Of(table.Key(outside), len(held.copies)), h.options.Shard, h.name)
 	}
@@ -45,9 +44,9 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: h.name,
 	}
 	if table.Dense() {
-		err = b.readLayers(held, table, response)
+		err = b.readLayers(table, response)
 	} else {
-		err = b.readRows(held, table, response)
+		err = b.readRows(table, response)
 	}
 	if err != nil {
 		return nil, h.refuse(err)
@@ -90,74 +89,43 @@ func (h *host) refuse(reason error) error {
 	return refusal.Err()
 }
 
-// batch is a lookup's keys, sorted by partition so that each copy is locked once.
+// batch is what one lookup works with. Batches are used again.
 type batch struct {
-	// parts is indexed as shard.holds is.
-	parts []part
+	reader *replica.Reader
+	keys   []row.Key
 }
 
-type part struct {
-	keys []row.Key
-	// places says where in the request each key was.
-	places []int32
-}
-
-var batches = sync.Pool{New: func() any { return new(batch) }}
-
-// sort fills the batch, unless it meets an id that is outside the shard.
-func (b *batch) sort(held *shard, table row.Table, ids []uint64) (outside uint64, ok bool) {
-	b.parts = slices.Grow(b.parts[:0], len(held.holds))[:len(held.holds)]
-	for i, old := range b.parts {
-		b.parts[i] = part{old.keys[:0], old.places[:0]}
-	}
-	for place, id := range ids {
+// fill takes the keys of some ids, unless it meets one that is outside the shard.
+func (b *batch) fill(held *shard, table row.Table, ids []uint64) (outside uint64, ok bool) {
+	b.keys = b.keys[:0]
+	for _, id := range ids {
 		key := table.Key(id)
-		p := partition.Of(key, len(held.copies))
-		if held.copies[p] == nil {
+		if held.copies[partition.Of(key, len(held.copies))] == nil {
 			return id, false
 		}
-		into := &b.parts[p-held.holds[0]]
-		into.keys, into.places = append(into.keys, key), append(into.places, int32(place))
+		b.keys = append(b.keys, key)
 	}
 	return 0, true
 }
 
-// read fills in the response's versions, and calls keep with each value,
-// under the lock that keeps it from being torn.
-func (b *batch) read(held *shard, table row.Table, response *freshetv1.LookupResponse, keep func(place int, value []byte)) error {
-	var places []int32
-	found := func(i int, r row.Row) {
-		place := int(places[i])
-		response.Versions[place], response.Found[place] = uint64(r.Version), !r.Deleted()
-		keep(place, r.Value)
-	}
-	for i, part := range b.parts {
-		if places = part.places; len(places) == 0 {
-			continue
-		}
-		if err := held.copies[held.holds[i]].Lookup(clock.Now, table, part.keys, found); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *batch) readRows(held *shard, table row.Table, response *freshetv1.LookupResponse) error {
+func (b *batch) readRows(table row.Table, response *freshetv1.LookupResponse) error {
 	width := table.Width()
-	response.Values = *valueBuffers.Get(width * len(response.Versions))
-	return b.read(held, table, response, func(place int, value []byte) {
-		into := response.Values[place*width:][:width]
-		clear(into[copy(into, value):])
+	response.Values = *valueBuffers.Get(width * len(b.keys))
+	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
+		into := response.Values[i*width:][:width]
+		clear(into[copy(into, r.Value):])
 	})
 }
 
 // readLayers copies after the locks are gone, since a layer is replaced and never written to.
-func (b *batch) readLayers(held *shard, table row.Table, response *freshetv1.LookupResponse) error {
+func (b *batch) readLayers(table row.Table, response *freshetv1.LookupResponse) error {
 	layers, size := make([][]byte, len(response.Versions)), 0
 	response.Lengths = make([]uint32, len(layers))
-	if err := b.read(held, table, response, func(place int, value []byte) {
-		layers[place], response.Lengths[place] = value, uint32(len(value))
-		size += len(value)
+	if err := b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
+		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
+		size += len(r.Value)
 	}); err != nil {
 		return err
 	}

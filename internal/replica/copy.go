@@ -125,7 +125,6 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 	case Host:
 		c.observe(now)
 		c.subscribeToRelays(now, peers)
-		c.reportLookups(now)
 	}
 	c.sweepTombstones(now)
 }

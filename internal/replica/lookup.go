@@ -5,31 +5,127 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/tally"
-	"github.com/larkfeed/freshet/internal/wire"
+	"github.com/larkfeed/freshet/internal/rowset"
 )
 
-// Lookup calls found for each key, with a row that is good only during that
-// call. A row that does not exist has a nil value, and still a version.
+// lockedRows is how many rows a lookup reads before it lets writers in.
+const lockedRows = 128
+
+// Reader looks up rows across a node's copies. A lookup mostly waits for memory,
+// and has only a few rows in each partition. So it locks all that it touches,
+// and waits for their rows together. A Reader is for one goroutine at a time.
+type Reader struct {
+	node *Node
+	// locked lists the partitions in use, and views has them by partition.
+	locked []partition.ID
+	views  []view
+	// byRow points into views.
+	byRow []*view
+}
+
+type view struct {
+	copy  *Copy
+	table *rowset.Table // nil if the copy has none of its rows
+}
+
+// NewReader returns a reader, which is worth keeping for many lookups.
+func (n *Node) NewReader() *Reader { return &Reader{node: n, views: make([]view, len(n.copies))} }
+
+// Lookup calls found for each key in turn, with a row that is good only during
+// that call. A row that does not exist has a nil value, and still a version.
 // If the error is not nil it is a *NotReady, and what was found must not be served.
-func (c *Copy) Lookup(now func() time.Duration, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
-	c.sampler.Observe(id, keys)
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	c.read(id, keys, found)
-	return c.ready(now()) // last, so that a pause while reading cannot outlast the proof
+func (r *Reader) Lookup(now func() time.Duration, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+	for first := 0; first < len(keys); first += lockedRows {
+		if err := r.lookUpSome(now, id, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
+	defer r.reset()
+	if err := r.place(id, keys[first:]); err != nil {
+		return err
+	}
+	r.lock(id)
+	defer r.unlock()
+	for views := range slices.Chunk(r.byRow, prefetch.Batch) {
+		prefetchRows(views, keys[first:])
+		for _, v := range views {
+			found(first, v.copy.partition.Rows.Get(v.table, keys[first]))
+			first++
+		}
+	}
+	afterwards := now() // so that a pause while reading cannot outlast the proof
+	for _, p := range r.locked {
+		if err := r.views[p].copy.ready(afterwards); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// place finds the copy of each key, and has it count the lookup.
+func (r *Reader) place(id row.Table, keys []row.Key) error {
+	draw := uint64(id.Key(r.node.lookups.Add(1))) // a key is a number scrambled
+	for i, key := range keys {
+		p := partition.Of(key, len(r.views))
+		v := &r.views[p]
+		if v.copy == nil {
+			if v.copy = r.node.Copy(p); v.copy == nil {
+				return &NotReady{Partition: p, Reason: Stopped, Age: UnknownAge}
+			}
+			r.locked = append(r.locked, p)
+		}
+		v.copy.sampler.Observe(id, key, draw+uint64(i))
+		r.byRow = append(r.byRow, v)
+	}
+	return nil
+}
+
+func (r *Reader) lock(id row.Table) {
+	slices.Sort(r.locked)
+	for _, p := range r.locked {
+		v := &r.views[p]
+		v.copy.mu.RLock()
+		v.table = v.copy.partition.Rows.Existing(id)
+	}
+}
+
+func (r *Reader) unlock() {
+	for _, p := range r.locked {
+		r.views[p].copy.mu.RUnlock()
+	}
+}
+
+func (r *Reader) reset() {
+	for _, p := range r.locked {
+		r.views[p] = view{}
+	}
+	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
+}
+
+func prefetchRows(views []*view, keys []row.Key) {
+	for i, v := range views {
+		if v.table != nil {
+			v.table.PrefetchIndex(keys[i])
+		}
+	}
+	for i, v := range views {
+		if v.table != nil {
+			v.table.PrefetchKey(keys[i])
+		}
+	}
 }
 
 // Read is Lookup with no proof of freshness. It is for an origin, which has its own.
 func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	c.read(id, keys, found)
-}
-
-func (c *Copy) read(id row.Table, keys []row.Key, found func(i int, r row.Row)) {
 	rows := c.partition.Rows
 	table := rows.Existing(id)
 	for i, key := range keys {
@@ -57,69 +153,4 @@ func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit 
 		}
 	}
 	return next, more, c.ready(now())
-}
-
-// lookups carries counts of lookups toward the feed that crosses into the region.
-type lookups struct {
-	sampler    *tally.Sampler // has its own lock
-	tally      *tally.Tally
-	nextReport time.Duration
-}
-
-const (
-	// How often counts are passed on, for each staleness target. A relay waits
-	// longer, because repeats merge and its link has a budget.
-	hostReports, relayReports = 120, 40
-	// A report names at most one row in reportedRows, and takes at most reportShare of its connection.
-	reportedRows     = 16
-	reportShare      = 0.08
-	reportedRowBytes = 4
-)
-
-func newLookups(seed uint64) lookups {
-	return lookups{sampler: tally.NewSampler(seed), tally: tally.New(seed)}
-}
-
-func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads) {
-	table := row.Table(report.Table)
-	if out.region == nil && !c.importing {
-		return // the host has told our sibling too
-	}
-	for keys, count := range tally.Counts(report) {
-		if key, known := out.sender.HandleRead(now, table, keys, count); known && c.importing {
-			c.tally.Add(table, key, count)
-		}
-	}
-}
-
-func (c *Copy) reportLookups(now time.Duration) {
-	if now < c.nextReport {
-		return
-	}
-	interval, listeners := c.options.Target/hostReports, c.inbound
-	if c.options.Self.Role == Relay {
-		interval = c.options.Target / relayReports
-		listeners = slices.DeleteFunc(slices.Clone(listeners), func(in *inbound) bool { return in.peer.local() })
-	}
-	c.nextReport = now + interval
-	rows, _, _ := c.partition.Rows.Size()
-	limit := float64(max(rows/reportedRows, 256))
-	for _, in := range listeners {
-		limit = min(limit, in.peer.reportRate()*reportShare*interval.Seconds()/reportedRowBytes)
-	}
-	c.tally.SetLimit(int(limit))
-	c.sampler.Drain(c.tally)
-	for _, report := range c.tally.Report(c.prefixBits) {
-		for _, in := range listeners {
-			in.peer.postIfRoom(in.address(&wire.Message{Body: &wire.Message_Reads{Reads: report}}))
-		}
-	}
-}
-
-func (c *Copy) prefixBits(id row.Table) int {
-	if table := c.partition.Rows.Existing(id); table != nil {
-		const spareBits = 5 // so that at most one prefix in 32 is shared
-		return row.RangeBits(table.Len(), 1) + spareBits
-	}
-	return 64
 }

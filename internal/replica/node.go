@@ -6,7 +6,8 @@
 // or clock of its own, so the simulation drives the same code as a process does.
 //
 // It is safe for concurrent use. Locks are taken in the order Copy, then Node
-// or Peer; those two are never held while taking another.
+// or Peer; those two are never held while taking another. Only a
+// [Reader] holds several copies' locks, which it takes in order of partition.
 package replica
 
 import (
@@ -77,6 +78,7 @@ type Node struct {
 	memory   feed.Memory
 	copies   []atomic.Pointer[Copy] // by partition
 	sessions atomic.Uint64          // the last session number used
+	lookups  atomic.Uint64          // counts them, to vary which rows are sampled
 	offer    atomic.Pointer[offer]
 
 	mu sync.Mutex
@@ -145,13 +147,16 @@ func (n *Node) TickEvery() time.Duration {
 	return often
 }
 
-// Tick does all that depends on time passing.
+// Tick does all that depends on time passing. It must not run beside itself.
 func (n *Node) Tick(now time.Duration) {
 	peers := n.connected()
 	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.remote.Role == Host })
 	next := &offer{}
 	for c := range n.held {
 		c.tick(now, sources, next)
+		if n.options.Self.Role == Host {
+			c.reportSamples(now)
+		}
 	}
 	if !next.equal(n.offer.Load()) {
 		n.offer.Store(next)

@@ -141,7 +141,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 
 func (w *world) checkServed(n *node, h *history) {
 	clock := func() time.Duration { return w.clock(n) }
-	if n.replica.Copy(h.partition).Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+	if n.replica.NewReader().Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
 		return
 	}
 	w.answers++

@@ -1,4 +1,6 @@
 package store
 
-// advise does nothing: macOS has no transparent huge pages.
-func advise([]byte, bool) {}
+// macOS has no advice about huge pages.
+
+func keepSmall([]byte) {}
+func makeHuge([]byte)  {}

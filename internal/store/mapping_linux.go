@@ -2,10 +2,12 @@ package store
 
 import "golang.org/x/sys/unix"
 
-func advise(mapping []byte, hugePages bool) {
-	advice := unix.MADV_NOHUGEPAGE
-	if hugePages {
-		advice = unix.MADV_HUGEPAGE
-	}
-	_ = unix.Madvise(mapping, advice) // a kernel without huge pages refuses both
+// All this is advice, which a kernel may refuse.
+
+func keepSmall(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_NOHUGEPAGE) }
+
+// makeHuge moves bytes into a huge page: at once since Linux 6.1, and in time before that.
+func makeHuge(page []byte) {
+	_ = unix.Madvise(page, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(page, unix.MADV_COLLAPSE)
 }

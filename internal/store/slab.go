@@ -32,6 +32,8 @@ type Slab struct {
 	mappings [][]byte
 	// spare is what no chunk uses yet of the last mapping.
 	spare []byte
+	// gathered is where the last mapping's huge pages end.
+	gathered int
 	// issued is how many numbers were ever handed out.
 	issued   uint32
 	nextFree uint32
@@ -57,7 +59,22 @@ func (s *Slab) Allocate() uint32 {
 		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
 	}
 	s.issued++
+	s.gather()
 	return s.issued - 1
+}
+
+// gather makes a huge page of each stretch of a mapping once it is full, which
+// spares a lookup a walk of the page tables. Asking for huge pages from the start
+// would waste the rest of each mapping's last one.
+func (s *Slab) gather() {
+	if len(s.mappings) == 0 {
+		return
+	}
+	mapping := s.mappings[len(s.mappings)-1]
+	unissued := (1<<(len(s.chunks)-1) - int(s.issued)) * s.stride
+	for filled := len(mapping) - len(s.spare) - unissued; s.gathered+hugePage <= filled; s.gathered += hugePage {
+		makeHuge(mapping[s.gathered:][:hugePage])
+	}
 }
 
 // Free makes a record available to Allocate. Its memory stays with the slab.
@@ -100,9 +117,8 @@ func (s *Slab) reserve(size int) []byte {
 		return make([]byte, size)
 	}
 	if size > len(s.spare) {
-		// A huge page is resident from its first byte on, so only a slab that
-		// is already large can afford a partly used one.
-		s.spare = mapZeros(max(size, minMapping), len(s.mappings) > 0)
+		s.spare = mapZeros(max(size, minMapping))
+		s.gathered = toHugePage(s.spare)
 		s.mappings = append(s.mappings, s.spare)
 	}
 	chunk := s.spare[:size]

@@ -33,6 +33,13 @@ type name struct {
 	key   row.Key
 }
 
+func (n name) compare(other name) int {
+	if n.table != other.table {
+		return cmp.Compare(n.table, other.table)
+	}
+	return cmp.Compare(n.key, other.key)
+}
+
 // New returns an empty tally.
 func New(seed uint64) *Tally {
 	return &Tally{counts: map[name]float32{}, random: rand.New(rand.NewPCG(seed, 0)), limit: maxReport, floor: 1}
@@ -63,9 +70,7 @@ func (t *Tally) gamble(count float32) float32 {
 
 // thin raises the floor until the tally is within its limit, and returns the rows left, in order.
 func (t *Tally) thin() []name {
-	rows := slices.SortedFunc(maps.Keys(t.counts), func(a, b name) int {
-		return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.key, b.key))
-	})
+	rows := slices.SortedFunc(maps.Keys(t.counts), name.compare)
 	for len(rows) > t.limit {
 		t.floor = float32(math.Ceil(float64(t.floor) * 1.25))
 		rows = slices.DeleteFunc(rows, func(row name) bool {
@@ -82,22 +87,32 @@ func (t *Tally) thin() []name {
 // Report empties the tally into messages, which name each row by as many
 // leading bits of its key as prefixBits gives for its table.
 func (t *Tally) Report(prefixBits func(row.Table) int) []*wire.Reads {
-	var reports []*wire.Reads
-	var report *wire.Reads
-	var previous uint64
+	packed := packer{prefixBits: prefixBits}
 	for _, r := range t.thin() {
-		if report == nil || report.Table != uint64(r.table) || len(report.Counts) == maxReport {
-			report, previous = &wire.Reads{Table: uint64(r.table), Bits: uint32(prefixBits(r.table))}, 0
-			reports = append(reports, report)
-		}
-		prefix := r.key.Range(int(report.Bits)).Prefix
-		report.PrefixGaps = append(report.PrefixGaps, prefix-previous)
-		report.Counts = append(report.Counts, uint32(min(t.counts[r], math.MaxInt32)))
-		previous = prefix
+		packed.add(r, t.counts[r])
 	}
 	clear(t.counts)
 	t.floor = 1
-	return reports
+	return packed.reports
+}
+
+// packer makes messages of rows that come in order.
+type packer struct {
+	prefixBits func(row.Table) int
+	reports    []*wire.Reads
+	last       *wire.Reads
+	previous   uint64
+}
+
+func (p *packer) add(r name, count float32) {
+	if p.last == nil || p.last.Table != uint64(r.table) || len(p.last.Counts) == maxReport {
+		p.last, p.previous = &wire.Reads{Table: uint64(r.table), Bits: uint32(p.prefixBits(r.table))}, 0
+		p.reports = append(p.reports, p.last)
+	}
+	prefix := r.key.Range(int(p.last.Bits)).Prefix
+	p.last.PrefixGaps = append(p.last.PrefixGaps, prefix-p.previous)
+	p.last.Counts = append(p.last.Counts, uint32(min(count, math.MaxInt32)))
+	p.previous = prefix
 }
 
 // Counts lists the entries of a report. It stops at a malformed one.

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -15,17 +16,21 @@ func TestThinningKeepsExpectedCounts(t *testing.T) {
 	table := row.NewTable("items", row.FP16, 8)
 	sampler, tally := NewSampler(1), New(1)
 	tally.SetLimit(limit)
+	random, whole := rand.New(rand.NewPCG(1, 1)), func(row.Table) int { return 64 }
 	var hot, cold float64
 	for range rounds {
 		for id := range uint64(coldRows) {
-			keys := []row.Key{table.Key(id + 1)}
+			sampler.Observe(table, table.Key(id+1), random.Uint64())
 			if id < hotReads {
-				keys = append(keys, table.Key(0))
+				sampler.Observe(table, table.Key(0), random.Uint64())
 			}
-			sampler.Observe(table, keys)
 		}
-		sampler.Drain(tally)
-		for _, report := range tally.Report(func(row.Table) int { return 64 }) {
+		for _, report := range sampler.Report(4*limit, whole) {
+			for keys, count := range Counts(report) {
+				tally.Add(table, row.Key(keys.Prefix), count)
+			}
+		}
+		for _, report := range tally.Report(whole) {
 			if len(report.Counts) > limit {
 				t.Fatalf("a report of %d rows", len(report.Counts))
 			}

@@ -13,6 +13,12 @@ import (
 // measureFailover times a ranker's lookups, with the client's defaults, from
 // just before one of its two hosts fails until that host serves again.
 func (b *bench) measureFailover(ctx context.Context) error {
+	// The other host leaves the relays' cores, which are busy just when it is needed.
+	other := b.cluster.Nodes[len(b.cluster.Nodes)-1]
+	other.Kill()
+	if err := b.cores.client.run(other.Start); err != nil {
+		return err
+	}
 	faults := []struct {
 		name       string
 		harm, undo func() error

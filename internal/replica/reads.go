@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/tally"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// lookups carries counts of lookups toward the feed that crosses into the region.
+type lookups struct {
+	sampler    *tally.Sampler // a host's; has its own lock
+	tally      *tally.Tally   // a relay's
+	nextReport time.Duration  // Tick's own
+}
+
+const (
+	// How often counts are passed on, for each staleness target. A relay waits
+	// longer, because repeats merge and its link has a budget.
+	hostReports, relayReports = 120, 40
+	// A report names at most one row in reportedRows, and takes at most reportShare of its connection.
+	reportedRows     = 16
+	reportShare      = 0.08
+	reportedRowBytes = 4
+	// leastSamples is what a host may keep however small its partition.
+	leastSamples = 512
+)
+
+func newLookups(seed uint64) lookups {
+	return lookups{sampler: tally.NewSampler(seed), tally: tally.New(seed)}
+}
+
+func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads) {
+	table := row.Table(report.Table)
+	if out.region == nil && !c.importing {
+		return // the host has told our sibling too
+	}
+	for keys, count := range tally.Counts(report) {
+		if key, known := out.sender.HandleRead(now, table, keys, count); known && c.importing {
+			c.tally.Add(table, key, count)
+		}
+	}
+}
+
+// reportLookups passes a relay's tally on to the site that it imports from.
+func (c *Copy) reportLookups(now time.Duration) {
+	if now < c.nextReport {
+		return
+	}
+	interval := c.options.Target / relayReports
+	c.nextReport = now + interval
+	listeners := slices.DeleteFunc(slices.Clone(c.inbound), func(in *inbound) bool { return in.peer.local() })
+	limit := float64(c.reportLimit())
+	for _, in := range listeners {
+		limit = min(limit, in.peer.reportRate()*reportShare*interval.Seconds()/reportedRowBytes)
+	}
+	c.tally.SetLimit(int(limit))
+	postReports(listeners, c.tally.Report(c.prefixBits))
+}
+
+// reportSamples passes a host's samples on to its relays. It is called without
+// the lock, since sorting them takes as long as many lookups.
+func (c *Copy) reportSamples(now time.Duration) {
+	if now < c.nextReport {
+		return
+	}
+	c.nextReport = now + c.options.Target/hostReports
+	c.mu.RLock()
+	listeners, limit := slices.Clone(c.inbound), max(c.reportLimit()/2, leastSamples)
+	c.mu.RUnlock()
+	postReports(listeners, c.sampler.Report(limit, func(id row.Table) int {
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		return c.prefixBits(id)
+	}))
+}
+
+func (c *Copy) reportLimit() int {
+	rows, _, _ := c.partition.Rows.Size()
+	return max(rows/reportedRows, 256)
+}
+
+func postReports(listeners []*inbound, reports []*wire.Reads) {
+	for _, report := range reports {
+		for _, in := range listeners {
+			in.peer.postIfRoom(in.address(&wire.Message{Body: &wire.Message_Reads{Reads: report}}))
+		}
+	}
+}
+
+func (c *Copy) prefixBits(id row.Table) int {
+	if table := c.partition.Rows.Existing(id); table != nil {
+		const spareBits = 5 // so that at most one prefix in 32 is shared
+		return row.RangeBits(table.Len(), 1) + spareBits
+	}
+	return 64
+}

@@ -1,0 +1,19 @@
+about: >-
+  Each region has 504 hosts, and all of Europe's are killed at once and start on empty disks. Its link must
+  carry no more than the others. The links have room to spare here, so that more would show.
+size: 32MB
+speed: 5
+budget_scale: 8
+warm_up: 5m
+measure: 10m
+shards: 24
+copies: {europe: 21, asia: 21, america: 21, oceania: 21}
+concerned: europe-*
+faults:
+  - {at: 2m, do: empty-disk, nodes: europe-host-*}
+expect:
+  - {figure: extra_bytes_share, at_most: 0.1}
+  - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: ready_after_s, at_least: 0}
+targets:
+  - {figure: others_rise, at_most: 0.1}
