@@ -15,15 +15,15 @@ const (
 	// maxCopies is the most hosts asked for one row, so that a region that
 	// refuses everything does not multiply its own load by its size.
 	maxCopies = 4
-	// shunFor is how long a host that failed or stalled is asked last.
+	// shunFor is how long a host that failed or stalled is asked last. After that
+	// one lookup tries it, and the rest follow only if that is answered in time.
 	shunFor = time.Second
-	// denseHedge lengthens the hedge for dense layers, which are slow by being large.
-	denseHedge = 20
 )
 
 // lookup is one call of Reader.Lookup. Only the calling goroutine touches it.
 type lookup struct {
 	routes     *routes
+	patience   *patience
 	rows       *Rows
 	turn       int // picks among equally good hosts
 	unanswered int
@@ -36,23 +36,24 @@ type lookup struct {
 type request struct {
 	positions []int     // in the lookup
 	asked     []*server // for these rows so far; the last is this request's
-	hedged    bool      // the rows have been passed on to other hosts
+	sent      time.Time
+	hedged    bool // the rows have been passed on to other hosts
 
 	answer *Rows
 	err    error
 }
 
-func newLookup(view *routes, table Table, ids []uint64) *lookup {
-	return &lookup{routes: view, rows: newRows(table, ids), turn: rand.Int(), unanswered: len(ids), finished: make(chan *request)}
+func newLookup(view *routes, patience *patience, table Table, ids []uint64) *lookup {
+	return &lookup{
+		routes: view, patience: patience, rows: newRows(table, ids),
+		turn: rand.Int(), unanswered: len(ids), finished: make(chan *request),
+	}
 }
 
-func (l *lookup) run(ctx context.Context, hedge time.Duration) error {
+func (l *lookup) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if l.rows.Table.Dimension == 0 {
-		hedge *= denseHedge
-	}
-	slow := time.NewTicker(hedge)
+	slow := time.NewTicker(l.patience.wait(l.heft()))
 	defer slow.Stop()
 
 	all := make([]int, l.unanswered)
@@ -99,7 +100,7 @@ func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
 	}
 	for host, share := range shares {
 		if host != nil {
-			l.send(ctx, &request{positions: share, asked: append(slices.Clip(before), host)})
+			l.send(ctx, &request{positions: share, sent: now, asked: append(slices.Clip(before), host)})
 		}
 	}
 }
@@ -130,6 +131,9 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	for j, i := range r.positions {
 		ids[j] = l.rows.IDs[i]
 	}
+	if r.host().shunned.Load() != nil {
+		r.host().shun(r.sent)
+	}
 	l.waiting = append(l.waiting, r)
 	table, finished := l.rows.Table, l.finished
 	go func() {
@@ -149,6 +153,10 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		l.passOn(ctx, r)
 		return
 	}
+	l.patience.learn(time.Since(r.sent), l.heft())
+	if !r.hedged && r.host().shunned.Load() != nil {
+		r.host().shunned.Store(nil)
+	}
 	for j, i := range r.positions {
 		if l.rows.Hosts[i] == "" {
 			l.rows.take(i, r.answer, j)
@@ -163,8 +171,12 @@ func (l *lookup) passOn(ctx context.Context, r *request) {
 		return
 	}
 	r.hedged = true
-	r.host().shunned.Store(new(time.Now().Add(shunFor)))
+	r.host().shun(time.Now())
 	l.ask(ctx, r.positions, r.asked)
 }
+
+func (l *lookup) heft() time.Duration { return heft(l.rows.Table, len(l.rows.IDs)) }
+
+func (s *server) shun(now time.Time) { s.shunned.Store(new(now.Add(shunFor))) }
 
 func (r *request) host() *server { return r.asked[len(r.asked)-1] }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// DefaultHedge is how long a Reader waits for a host before it also asks another.
-	DefaultHedge = 100 * time.Millisecond
+	// DefaultHedge is the least that a Reader waits for a host before it also asks another.
+	DefaultHedge = 20 * time.Millisecond
 
 	refreshEvery = 5 * time.Second
 	// refreshGap limits how often failing lookups send a Reader back to the relays.
@@ -25,8 +25,8 @@ const (
 // Two copies may differ within the staleness bound, so successive lookups of a
 // row can see its version fall. On any one host it never does.
 type Reader struct {
-	routes atomic.Pointer[routes]
-	hedge  atomic.Int64
+	routes   atomic.Pointer[routes]
+	patience patience
 
 	doubt   chan struct{} // asks for an early refresh
 	stop    context.CancelFunc
@@ -105,8 +105,11 @@ func (r *Reader) Close() error {
 }
 
 // SetHedge sets how long to wait for a host before also asking another.
-// A little above the usual 99th percentile is a good choice.
-func (r *Reader) SetHedge(after time.Duration) { r.hedge.Store(int64(max(after, time.Millisecond))) }
+// A little above the usual 99th percentile is a good choice. While all hosts
+// are slow the Reader waits longer, so as not to add to their load.
+func (r *Reader) SetHedge(after time.Duration) {
+	r.patience.least.Store(int64(max(after, time.Millisecond)))
+}
 
 // Tables lists the cluster's tables.
 func (r *Reader) Tables() []Table { return append([]Table(nil), r.routes.Load().tables...) }
@@ -123,8 +126,8 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 		r.doubtRoutes()
 		return nil, err
 	}
-	l := newLookup(view, known, ids)
-	err = l.run(ctx, time.Duration(r.hedge.Load()))
+	l := newLookup(view, &r.patience, known, ids)
+	err = l.run(ctx)
 	if len(l.failures) > 0 {
 		r.doubtRoutes()
 	}

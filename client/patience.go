@@ -1,0 +1,39 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A request is slow once it has taken slowAfter times as long as is usual.
+	slowAfter = 4
+	// usualOver is about how many requests make up what is usual.
+	usualOver = 32
+	// denseHedge lengthens the wait for dense layers, which are slow by being large.
+	denseHedge = 100
+	// rowsForEachWait lengthens it for a large batch.
+	rowsForEachWait = 4096
+)
+
+// patience decides how long a Reader waits for a host before it also asks another.
+// It learns only from answers, so a stalled host does not lengthen it, and an overloaded region does.
+type patience struct{ least, usual atomic.Int64 }
+
+// heft is how many times longer than a small one a lookup may take.
+func heft(table Table, rows int) time.Duration {
+	if table.Dimension == 0 {
+		return denseHedge
+	}
+	return time.Duration(1 + rows/rowsForEachWait)
+}
+
+func (p *patience) wait(heft time.Duration) time.Duration {
+	return heft * time.Duration(max(p.least.Load(), slowAfter*p.usual.Load()))
+}
+
+// learn may lose an update to another goroutine, which an average can afford.
+func (p *patience) learn(took, heft time.Duration) {
+	usual := p.usual.Load()
+	p.usual.Store(usual + (int64(took/heft)-usual)/usualOver)
+}
