@@ -1,16 +1,16 @@
 about: >-
   Each region has 504 hosts, and all of Europe's are killed at once and start on empty disks. Its link must
   carry no more than the others. The links have room to spare here, so that more would show.
-size: 32MB
-speed: 5
+size: 64MB
+speed: 2
 budget_scale: 8
-warm_up: 5m
-measure: 10m
+warm_up: 1m
+measure: 7m
 shards: 24
 copies: {europe: 21, asia: 21, america: 21, oceania: 21}
 concerned: europe-*
 faults:
-  - {at: 2m, do: empty-disk, nodes: europe-host-*}
+  - {at: 3m, do: empty-disk, nodes: europe-host-*}
 expect:
   - {figure: extra_bytes_share, at_most: 0.1}
   - {figure: bystanders_not_ready, at_most: 0}
