@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -202,6 +203,7 @@ type countingWriter struct {
 }
 
 func (w countingWriter) Write(p []byte) (int, error) {
+	runtime.Gosched() // a save is long, and lookups go first
 	n, err := w.Writer.Write(p)
 	*w.count += uint64(n)
 	return n, err

@@ -48,7 +48,7 @@ func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 		a.running = nil
 		return &wire.Message{Body: &wire.Message_Audited{Audited: &wire.Audited{}}}
 	case a.running.canAsk() && a.running.unanswered == 0:
-		digests := a.running.ask(s.feed)
+		digests := a.running.ask(s.feed, pace)
 		a.owed += proto.Size(digests)
 		return &wire.Message{Body: &wire.Message_Digests{Digests: digests}}
 	}

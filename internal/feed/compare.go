@@ -16,6 +16,8 @@ const (
 	// One Digests message covers at most this many ranges, or this many rows.
 	maxRanges     = 256
 	maxDigestRows = 16 << 10
+	// servingDigestRows is that limit for a receiver that answers lookups.
+	servingDigestRows = 256
 	// maxUnanswered is how many Digests may be on their way at once.
 	maxUnanswered = 16
 )
@@ -55,13 +57,17 @@ func (c *comparison) done() bool { return len(c.todo) == 0 && c.unanswered == 0 
 func (c *comparison) canAsk() bool { return len(c.todo) > 0 && c.unanswered < maxUnanswered }
 
 // ask returns the digests of the next ranges.
-func (c *comparison) ask(f *Feed) *wire.Digests {
+func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 	table, bits := c.todo[len(c.todo)-1].table, c.todo[len(c.todo)-1].bits
 	digests := &wire.Digests{
 		Table: uint64(table.ID()), Bits: uint32(bits),
 		Scope: &wire.Scope{Above: uint64(c.above), All: c.all, Values: c.values},
 	}
-	limit := min(maxRanges, max(1, maxDigestRows/(1+table.Len()>>bits)))
+	rows := maxDigestRows
+	if pace.Serving {
+		rows = servingDigestRows
+	}
+	limit := min(maxRanges, max(1, rows/(1+table.Len()>>bits)))
 	for len(c.todo) > 0 && len(digests.Sums) < limit {
 		top := &c.todo[len(c.todo)-1]
 		if top.table != table || top.bits != bits {

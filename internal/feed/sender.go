@@ -38,6 +38,8 @@ type Pace struct {
 	Bytes int
 	// BytesPerSecond is this session's share of the link, or +Inf.
 	BytesPerSecond float64
+	// Serving says that lookups wait while the receiver handles a message, so that each must be little work.
+	Serving bool
 }
 
 // Open begins a session. It replaces the feed's last one, which must not be used again.
@@ -123,7 +125,7 @@ func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, cou
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	if s.opening.canAsk() && len(s.outbox) == 0 {
-		return append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed)}})
+		return append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
 	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]

@@ -13,26 +13,33 @@ import (
 )
 
 const (
+	// A node that makes little garbage gets only what it makes in adjustEvery, and at least leastBytes.
+	adjustEvery  = 500 * time.Millisecond
+	leastBytes   = 1 << 20
 	leastPercent = 10
 	// mostPercent also sets the least heap, which Go makes 4 MiB at 100.
 	mostPercent = 200
 )
 
-// Limit lets so many bytes of garbage gather between collections, or a tenth of
+// Limit lets up to so many bytes of garbage gather between collections, or a tenth of
 // the live heap if that is more, until ctx ends. An operator who sets GOGC overrides it.
 func Limit(ctx context.Context, bytes uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current, ticks := 0, time.Tick(250*time.Millisecond); ; {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var before uint64
+	for current, ticks := 0, time.Tick(adjustEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		metrics.Read(live)
-		percent := int(min(max(100*bytes/(live[0].Value.Uint64()+1), leastPercent), mostPercent))
+		metrics.Read(heap)
+		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		garbage := min(max(allocated-before, leastBytes), bytes)
+		percent := int(min(max(100*garbage/(live+1), leastPercent), mostPercent))
+		before = allocated
 		// Setting it stops the world, so small changes are not worth making.
 		if 4*percent < 3*current || 3*percent > 4*current {
 			debug.SetGCPercent(percent)

@@ -51,7 +51,7 @@ type Exchange struct {
 	log       *slog.Logger
 	connect   func(remote replica.Identity, wake func()) peer
 	tick      func(now time.Duration)
-	tickEvery time.Duration
+	tickEvery func() time.Duration
 	throttle  *throttle
 	changed   chan struct{} // remotes has changed
 
@@ -64,12 +64,20 @@ type Exchange struct {
 // NewExchange returns an exchange for the node. Nothing leaves the site until
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *slog.Logger) *Exchange {
+	cores := halfTheCores()
+	connect := func(remote replica.Identity, wake func()) peer {
+		connected := node.Connect(clock.Now(), remote, wake)
+		if self.Role == replica.Host {
+			return modest{connected, cores}
+		}
+		return connected
+	}
 	return &Exchange{
 		hello:     hello{Protocol: protocol, Shape: shape, Node: self},
 		log:       log,
-		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
+		connect:   connect,
 		tick:      node.Tick,
-		tickEvery: node.TickEvery(),
+		tickEvery: node.TickEvery,
 		throttle:  newThrottle(),
 		changed:   make(chan struct{}, 1),
 		sessions:  map[seat]*session{},
@@ -110,7 +118,7 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	tasks.Go(func() { every(ctx, x.tickEvery, func() { x.tick(clock.Now()) }) })
+	tasks.Go(func() { every(ctx, x.tickEvery(), func() { x.tick(clock.Now()) }) })
 	tasks.Go(func() { x.throttle.run(ctx) })
 	tasks.Go(func() { x.dialAll(ctx) })
 	for {

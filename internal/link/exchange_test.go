@@ -46,6 +46,7 @@ func (t *talker) drive(x *Exchange) {
 		t.wakes.Store(p, wake)
 		return p
 	}
+	x.tickEvery = func() time.Duration { return 20 * time.Millisecond }
 	x.tick = func(time.Duration) {
 		t.wakes.Range(func(_, wake any) bool { wake.(func())(); return true })
 	}

@@ -38,6 +38,8 @@ const (
 	// partition has this many in a staleness target and can meet its deadlines.
 	turnsPerTarget = 40
 	tinyTurnBytes  = 1 << 10
+	// A host applies a turn's rows under one lock, which its lookups wait for.
+	hostTurnBytes = 16 << 10
 
 	// Pings pace Progress, so each hop adds up to this much to a frontier's proved age.
 	maxPingEvery   = 500 * time.Millisecond
@@ -53,6 +55,9 @@ func (o *Options) pingEvery() time.Duration { return min(maxPingEvery, o.Target/
 func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte {
 	goal := p.turnBytes(bytesPerSecond)
 	t := turn{now: now, pace: feed.Pace{Bytes: goal}}
+	if p.remote.Role == Host {
+		t.pace.Bytes, t.pace.Serving = min(goal, hostTurnBytes), true
+	}
 	frame := p.header(&t, bytesPerSecond)
 	p.credit.earn(now, bytesPerSecond, p.node.options.Target)
 	// A turn is cut by an estimate, so one that falls a little short also ends the frame.

@@ -17,7 +17,7 @@ import (
 //	row: | key | version | 4 bytes: length, 0 if deleted | value |
 
 // runBytes is about how much is copied under the lock at a time.
-const runBytes = 256 << 10
+const runBytes = 32 << 10
 
 var errRetired = errors.New("the partition was replaced while it was being saved")
 
