@@ -17,7 +17,7 @@ func divideCores(first int) (cores, error) {
 	}
 	var eight coreSet
 	for core := first; core < first+8; core++ {
-		if eight = append(eight, core); !allowed.IsSet(core) {
+		if eight = append(eight, core); core < 0 || !allowed.IsSet(core) {
 			return cores{}, fmt.Errorf("cores %d to %d are not all available", first, first+7)
 		}
 	}

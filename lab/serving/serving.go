@@ -36,7 +36,7 @@ type Command struct {
 	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
 	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
-	FirstCore   int           `default:"0" help:"The first of the eight cores to use."`
+	FirstCore   int           `default:"0" help:"The first of the eight cores to use, or -1 to confine nothing."`
 	Out         string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
 }
 
