@@ -73,6 +73,10 @@ func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 		if top.table != table || top.bits != bits {
 			break
 		}
+		// A later answer's ranges lie on top of an earlier one's, and the listing must come back in order of key.
+		if asked := digests.Prefixes; len(asked) > 0 && top.next < asked[len(asked)-1] {
+			break
+		}
 		digests.Prefixes = append(digests.Prefixes, top.next)
 		digests.Sums = append(digests.Sums, c.sum(f, table, row.Range{Bits: bits, Prefix: top.next}))
 		if top.next++; top.next == top.end {

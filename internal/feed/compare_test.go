@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/wire"
 )
 
 // compare opens a session with a receiver, and stops before any row is sent.
@@ -59,5 +60,33 @@ func TestATombstoneBelowTheHorizonHidesNoLaterRow(t *testing.T) {
 	p.session(3)
 	if held := p.to.Rows.Get(p.to.Rows.Table(deltaTable), key); !held.Deleted() {
 		t.Errorf("the receiver still has the row, at version %d", held.Version)
+	}
+}
+
+func TestAComparisonAsksWhileAnswersAreOnTheirWay(t *testing.T) {
+	p := newDeltaPair(t)
+	for first := uint64(0); first < 20*deltaRows; first += deltaRows {
+		p.train(p.to, first, 1, 0.1)
+		p.train(p.from, first, 2, 0.1)
+	}
+	for _, serving := range []bool{false, true} {
+		receiver, request := p.to.Subscribe()
+		feed := p.from.NewFeed(Options{Policy: priority.OldestFirst})
+		sender, err := feed.Open(0, request)
+		var answers []*wire.Differences
+		for err == nil && sender.Comparing() {
+			for _, message := range sender.Next(0, Pace{Bytes: 6 << 10, Serving: serving}, new(Scratch), nil) {
+				answer, refusal := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
+				if err = refusal; answer != nil {
+					answers = append(answers, answer)
+				}
+			}
+			for err == nil && len(answers) > 0 && p.random.IntN(2) == 0 {
+				err, answers = sender.HandleDifferences(0, answers[0]), answers[1:]
+			}
+		}
+		if rows, _ := feed.Backlog(); err != nil || rows != 20*deltaRows {
+			t.Errorf("serving %v: it found %d of %d rows: %v", serving, rows, 20*deltaRows, err)
+		}
 	}
 }
