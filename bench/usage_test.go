@@ -46,6 +46,9 @@ func (c *cluster) measure(span time.Duration) {
 	})
 	rows := float64(c.rows - rowsBefore)
 	published := rows * float64(c.bytes) / float64(c.model.Rows())
+	if took := time.Since(began); took > c.real(span)*11/10 {
+		c.b.Errorf("training took %v and not %v, so the figures are void: lower -speed or -size", took, c.real(span))
+	}
 	c.b.ReportMetric(0, "ns/op")
 	c.b.ReportMetric(rows/time.Since(began).Seconds(), "rows/s")
 	c.b.ReportMetric(float64(c.refused.Load()), "refusals")

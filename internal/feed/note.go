@@ -60,7 +60,7 @@ func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []ro
 	for _, slot := range likely {
 		table.PrefetchRow(slot, false)
 	}
-	f.prefetchEntries(table, likely)
+	f.prefetchEntries(table, likely, true)
 	for i, key := range keys {
 		slot, present := table.Find(key)
 		if !present {

@@ -23,13 +23,13 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	}
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows {
-			feed.prefetchEntries(table, slots)
+			feed.prefetchEntries(table, slots, !feed.standby)
 		}
 	}
 }
 
-// prefetchEntries prepares for changes to the beliefs about at most prefetch.Batch rows.
-func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot) {
+// prefetchEntries prepares for changes to the beliefs about at most prefetch.Batch rows, and to their bases if asked.
+func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot, bases bool) {
 	for _, slot := range slots {
 		f.backlog.prefetch(refOf(table, slot))
 	}
@@ -37,8 +37,10 @@ func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot) {
 	for _, slot := range slots {
 		ticket, found := f.backlog.find(refOf(table, slot))
 		if found {
-			waiting = append(waiting, ticket)
 			f.backlog.lacks.Prefetch(uint32(ticket))
+		}
+		if found && bases {
+			waiting = append(waiting, ticket)
 		}
 		if !f.standby {
 			f.queue.Prefetch(refOf(table, slot), ticket)

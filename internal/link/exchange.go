@@ -47,6 +47,9 @@ type peer interface {
 
 // Exchange holds all of a node's feed connections. It is safe for concurrent use.
 type Exchange struct {
+	// Dial opens a TCP connection. It may be replaced before Run.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
 	hello     hello
 	log       *slog.Logger
 	connect   func(remote replica.Identity, wake func()) peer
@@ -73,6 +76,7 @@ func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *sl
 		return connected
 	}
 	return &Exchange{
+		Dial:      dial,
 		hello:     hello{Protocol: protocol, Shape: shape, Node: self},
 		log:       log,
 		connect:   connect,
@@ -82,6 +86,10 @@ func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *sl
 		changed:   make(chan struct{}, 1),
 		sessions:  map[seat]*session{},
 	}
+}
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 }
 
 // SetPeers says whom to keep dialled. Connections to those left out are closed.

@@ -86,7 +86,7 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := x.meterIfRemote(s, remote.Site); err != nil {
 		return err
 	}
-	if err := s.dial(remote.Address); err != nil {
+	if err := s.dial(x.Dial, remote.Address); err != nil {
 		return err
 	}
 	if err := x.hello.writeTo(s); err != nil {

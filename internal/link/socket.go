@@ -53,15 +53,16 @@ func (s *socket) meter(throttle *throttle, site string) (err error) {
 	return err
 }
 
-func (s *socket) dial(address string) error {
+func (s *socket) dial(open func(context.Context, string) (net.Conn, error), address string) error {
 	if s.lane != nil {
 		if _, err := s.awaitTurn(idle); err != nil {
 			return err
 		}
 		s.lane.connect()
 	}
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(s.ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
+	defer cancel()
+	conn, err := open(ctx, address)
 	if err != nil {
 		return err
 	}

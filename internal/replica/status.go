@@ -60,7 +60,7 @@ type PeerStatus struct {
 func (n *Node) Status(now time.Duration) Status {
 	status := Status{BaseBytes: n.memory.Used()}
 	for c := range n.held {
-		status.Copies = append(status.Copies, c.status(now))
+		status.Copies = append(status.Copies, c.Status(now))
 	}
 	for _, p := range n.connected() {
 		p.mu.Lock()
@@ -70,7 +70,8 @@ func (n *Node) Status(now time.Duration) Status {
 	return status
 }
 
-func (c *Copy) status(now time.Duration) CopyStatus {
+// Status describes the copy.
+func (c *Copy) Status(now time.Duration) CopyStatus {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	frontier := c.partition.Rows.Frontier
