@@ -17,6 +17,9 @@ type upkeep struct {
 	sweepTable int
 	sweepKeys  row.Range
 	nextSweep  time.Duration
+	// still is the frontier, as sweeps have found it since stillSince.
+	still      row.Version
+	stillSince time.Duration
 }
 
 // Saved says that the last snapshot, which had this frontier, is durable.
@@ -51,7 +54,7 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 	for c.sweepTable < len(tables) && tables[c.sweepTable].Tombstones() == 0 {
 		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
 	}
-	upTo := min(c.durable, c.partition.Timeline.VersionAt(now-2*c.bound()))
+	upTo := min(c.durable, c.versionOlderThan(now, 2*c.bound()))
 	if c.sweepTable == len(tables) || upTo == 0 {
 		c.sweepTable, c.sweepKeys, c.nextSweep = 0, row.Range{}, now+c.options.Target/2
 		return
@@ -64,4 +67,16 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 	if c.sweepKeys.Prefix++; !c.sweepKeys.Valid() {
 		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
 	}
+}
+
+// versionOlderThan returns a version that was published at least some time ago.
+// The timeline cannot date the last one of an idle trainer, whose mark is always new.
+func (c *Copy) versionOlderThan(now, age time.Duration) row.Version {
+	if frontier := c.partition.Rows.Frontier; frontier != c.still {
+		c.still, c.stillSince = frontier, now
+	}
+	if now-c.stillSince >= age {
+		return c.still
+	}
+	return c.partition.Timeline.VersionAt(now - age)
 }

@@ -107,7 +107,7 @@ func TestTombstonesAndBasesDoNotPileUp(t *testing.T) {
 			h.deletes = 1
 		}
 		w.publish(w.rows)
-		w.run(10*bound, func() { w.publish(nil) })
+		w.run(10*bound, func() {}) // the trainer is idle, so no later version dates the deletes
 		for _, n := range w.nodes {
 			status := n.replica.Status(w.clock(n))
 			for _, held := range status.Copies {
