@@ -102,12 +102,17 @@ func TestSilenceIsNotFreshnessAndIdlenessIsNotStaleness(t *testing.T) {
 }
 
 func TestTombstonesAndBasesDoNotPileUp(t *testing.T) {
+	t.Run("training", func(t *testing.T) { expectNothingLeft(t, func(w *world) { w.publish(nil) }) })
+	t.Run("idle", func(t *testing.T) { expectNothingLeft(t, func(*world) {}) })
+}
+
+func expectNothingLeft(t *testing.T, meanwhile func(*world)) {
 	eachLoaded(t, func(w *world) {
 		for _, h := range w.rows {
 			h.deletes = 1
 		}
 		w.publish(w.rows)
-		w.run(10*bound, func() {}) // the trainer is idle, so no later version dates the deletes
+		w.run(10*bound, func() { meanwhile(w) })
 		for _, n := range w.nodes {
 			status := n.replica.Status(w.clock(n))
 			for _, held := range status.Copies {
