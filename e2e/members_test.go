@@ -11,11 +11,14 @@ import (
 	"github.com/larkfeed/freshet/internal/local"
 )
 
+func planted(weight float32) []byte {
+	return client.Encode(nil, client.FP32, []float32{1, 2, 3, weight})
+}
+
 // plant publishes a row, and waits until every origin node has it in a checkpoint.
 // It returns the row's group, and a function that changes its last weight in a stopped node's checkpoint.
 func (c cluster) plant(t *trainer) (group int, forge func(node *local.Process, weight float32)) {
-	value := func(weight float32) []byte { return client.Encode(nil, client.FP32, []float32{1, 2, 3, weight}) }
-	c.must(t.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: value(4)}))
+	c.must(t.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(4)}))
 	c.train(t)
 	c.awaitEqual(t)
 	var name string
@@ -23,14 +26,14 @@ func (c cluster) plant(t *trainer) (group int, forge func(node *local.Process, w
 		c.await(func() error {
 			for group = range 3 {
 				name = fmt.Sprint("group-", group)
-				if contents, _ := readCheckpoint(node, name, name); bytes.Contains(contents, value(4)) {
+				if contents, _ := readCheckpoint(node, name, name); bytes.Contains(contents, planted(4)) {
 					return nil
 				}
 			}
 			return fmt.Errorf("%s has no checkpoint of the row", node.Name)
 		})
 	}
-	return group, func(node *local.Process, weight float32) { c.forgeFile(node, name, name, value(4), value(weight)) }
+	return group, func(node *local.Process, weight float32) { c.forgeFile(node, name, name, planted(4), planted(weight)) }
 }
 
 func (c cluster) awaitWarning(code, subject string) {
@@ -56,6 +59,12 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 			restarted := []*local.Process{victim}
 			if role == "leader" {
 				restarted = c.Origins // so that there is an election, in which the first seat stands first
+				// As if it had fed its row already. Nobody runs verify: the outvoting must call for an audit.
+				host := c.Hosts[0]
+				c.must(host.Stop())
+				c.forge(host, planted(4), planted(5))
+				c.must(host.Start())
+				c.must(c.AwaitReady(c.ctx))
 			}
 			for _, node := range restarted {
 				node.Kill()
@@ -74,9 +83,14 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 					t.Errorf("%s was outvoted %v times", node.Name, count)
 				}
 			}
-			c.expectNothingToMend()
+			if role == "follower" {
+				c.expectNothingToMend()
+			}
 			c.checkOrigin(trainer)
 			c.awaitEqual(trainer)
+			if mended := c.metric(c.Hosts[0], "freshet_rows_mended_total"); (mended == 1) != (role == "leader") {
+				t.Errorf("%v rows were mended on the host", mended)
+			}
 		})
 	}
 }
@@ -100,4 +114,17 @@ func TestMembersThatAllDifferMendNoRegion(t *testing.T) {
 		t.Errorf("verify ended with %v:\n%s", err, output)
 	}
 	c.must(trainer.checkHost(c.ctx, c.Hosts[0].Address))
+}
+
+func TestAuditsComeRoundByThemselves(t *testing.T) {
+	plan := smallest()
+	plan.Settings += "\nfeeds: {audit_every: 2s}"
+	c := start(t, plan)
+	c.train(newTrainer(c.publisher("trainer")))
+	c.await(func() error {
+		if audits := c.metric(c.Hosts[0], "freshet_audits_total"); audits < 2*6 {
+			return fmt.Errorf("the host's 6 partitions have had %v audits", audits)
+		}
+		return nil
+	})
 }

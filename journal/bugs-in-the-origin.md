@@ -1,0 +1,26 @@
+# Bugs found by reviewing the origin
+
+Each has a test.
+
+| what happened | cause | fix |
+|---|---|---|
+| One `Publish` without a stamp was applied twice, the second time over a newer value. | The node that passes it on retried through a lost answer, as it does for stamped ones. The caller had retried nothing. | It is sent once, unless it was refused as busy. The caller is told that the outcome is unknown. |
+| Plain `Publish` calls could shut out their own parts, and all other publishes, until they timed out. | A call and the parts that came back to the same node drew on one limit. | A limit for each. 100 trainers sending 1,600 MiB took 22 s before and 13 s after, one run each on a loaded machine. |
+| Any number of publishing calls could be open, each receiving a request. | Bytes were counted only after a request had been read. | At most 4,096 calls for each method. Their bytes are still not counted while they arrive. |
+| SIGHUP killed a host, and an origin node that was still reading its log. | Only the configuration's watcher caught it. | Every node catches it from the start. |
+
+`FuzzReceive` failed within two seconds, and the fault was its own. It forged a ping, the other end echoed it,
+and the first rightly hung up. It now allows that after a forged frame.
+
+## Seen on real processes
+
+- **A full disk** (a tmpfs) and **a failed fsync** (injected with strace): the node exits and says why, the others go on,
+  and it rejoins with every row.
+- **A snapshot of 150 MiB** reached a lagging member in 0.8 s under load. Every quorum then needed that member.
+- **Overload.** With 100 trainers offering 8 MiB each and the followers stopped half the time, all was acknowledged
+  after 896 refusals of plain calls. The leader peaked at 1,411 MiB of resident memory.
+
+The last two take gigabytes, and run with `go test ./e2e -heavy`.
+
+The end-to-end tests outrun the budget until the backlog shows it. That check is stricter than the count of bytes that it
+replaced, but was met after 0.7 MB where the count asked for 1.5 MB. They now do both.
