@@ -46,6 +46,8 @@ type reign struct {
 	// movedAt the last tick at which that had moved or there was nothing to hand.
 	handed  uint64
 	movedAt time.Duration
+	// furthestAt is the last tick at which no other member reached more regions.
+	furthestAt time.Duration
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
 	compareAt  time.Duration
 	auditAfter uint64
@@ -133,6 +135,9 @@ func (m *member) lead(now time.Duration) {
 		}
 	}
 	m.promote()
+	if !m.outreached(now) {
+		r.furthestAt = now
+	}
 	if m.handed.Index != r.handed || m.handed == m.last {
 		r.handed, r.movedAt = m.handed.Index, now
 	} else if now-r.movedAt > stallTime && m.hard.Commit > m.handed.Index {
@@ -160,15 +165,23 @@ func (m *member) keepsUp(id uint64) bool {
 	return progress.State == tracker.StateReplicate && progress.Match >= m.reign.handed
 }
 
-// handBack passes leadership to a voter that has just said that it is warm,
-// if that is the first seat or this member is cold.
-func (m *member) handBack(now time.Duration, id uint64) {
-	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == id && s.Voter })
-	better := place == 0 || place > 0 && !m.condition.Warm
-	if better && m.established() && now-m.reign.began > settleTime && m.keepsUp(id) {
-		m.raft.TransferLeader(id)
+// handOver passes leadership to a voter that has just answered, if it would lead better:
+// it has reached more regions for a while, or it is warm, and the first seat or we are cold.
+func (m *member) handOver(now time.Duration, a *answer) {
+	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
+	better := a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.condition.Warm) ||
+		a.Reach > m.condition.Reach && now-m.reign.furthestAt > settleTime
+	if better && place >= 0 && now-m.reign.began > settleTime && m.keepsUp(a.ID) {
+		m.raft.TransferLeader(a.ID)
 		m.drive(now)
 	}
+}
+
+// outreached reports whether another member has lately said that it reaches more regions.
+func (m *member) outreached(now time.Duration) bool {
+	return slices.ContainsFunc(m.roster.Seats[:], func(s seat) bool {
+		return m.up(now, s.Node) && m.answers[s.Node].Reach > m.condition.Reach
+	})
 }
 
 // resign passes leadership to the voter with the longest log, and reports whether there is one.

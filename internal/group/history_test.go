@@ -147,7 +147,7 @@ func (w *watcher) Confirm(asOf time.Duration) {
 // Poll adds notes, since no region is fed here. The ledger will refuse them alike everywhere.
 func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
-	condition.Warm = condition.Warm && !w.process.cold
+	condition.Warm, condition.Reach = condition.Warm && !w.process.cold, w.process.reach
 	if !w.history.calm && w.history.chance(0.05) {
 		condition.Notes = append(condition.Notes, []byte("note"))
 	}

@@ -46,8 +46,9 @@ type answer struct {
 	Pending []roster
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.
 	Confirmed bool
-	// Warm says that the member could take over at no cost.
-	Warm bool
+	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
+	Warm  bool
+	Reach int
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
 	Digest     Digest
 	Uncompared bool

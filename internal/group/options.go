@@ -120,6 +120,8 @@ type Condition struct {
 	Digesting bool
 	// Warm says that the machine could start to lead at no cost.
 	Warm bool
+	// Reach is how many regions it could feed.
+	Reach int
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
 }

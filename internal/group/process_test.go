@@ -33,6 +33,8 @@ type machine struct {
 	woundedAt time.Duration
 	// cold makes its members say that they could lead only at a cost.
 	cold bool
+	// reach is how many regions they say that they could feed.
+	reach int
 	// forgery, unless zero, is XORed into the rows that it loads.
 	forgery byte
 }

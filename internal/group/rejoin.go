@@ -91,7 +91,9 @@ func (g *group) standing(now time.Duration) *answer {
 	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn}
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
-		a.Warm = g.condition.Warm && !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime
+		if !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
+			a.Warm, a.Reach = g.condition.Warm, g.condition.Reach
+		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
@@ -116,8 +118,8 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 		m.admit(a.Term, a.Last)
 	}
 	g.reconsider(now)
-	if m := g.member; m != nil && a.Warm {
-		m.handBack(now, a.ID)
+	if m := g.member; m != nil && m.established() {
+		m.handOver(now, a)
 	}
 }
 

@@ -91,23 +91,37 @@ func TestAWarmMemberLeadsInPreferenceToAColdOne(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		w.calm = true // so that the logs end alike, and either follower can be elected
 		first, second, third := w.machines[0], w.machines[1], w.machines[2]
-		leads := func(want *machine) func() string {
-			return func() string {
-				if w.leader(0) != want {
-					return want.name + " does not lead"
-				}
-				return ""
-			}
-		}
 		second.cold = true
 		w.run(time.Second)
 		first.keepDown()
-		w.await(2*time.Second, leads(third))
+		w.await(2*time.Second, w.leads(third))
 		second.cold, third.cold = false, true
-		w.await(5*time.Second, leads(second))
+		w.await(5*time.Second, w.leads(second))
 		third.cold, w.calm = false, false
 		first.bringUp()
 	})
+}
+
+func TestALeaderThatIsCutFromARegionHandsOver(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		first, second, third := w.machines[0], w.machines[1], w.machines[2]
+		w.await(5*time.Second, w.leads(first))
+		first.reach, second.reach, third.reach = 3, 3, 4
+		w.await(5*time.Second, w.leads(third))
+		w.run(10 * time.Second)
+		w.await(0, w.leads(third))
+		first.reach, second.reach = 4, 4
+		w.await(5*time.Second, w.leads(first))
+	})
+}
+
+func (w *world) leads(want *machine) func() string {
+	return func() string {
+		if w.leader(0) != want {
+			return want.name + " does not lead"
+		}
+		return ""
+	}
 }
 
 func TestEmptyFoldersFoundNothingUntilAllHaveAnswered(t *testing.T) {

@@ -177,7 +177,7 @@ func (l *Ledger) SetLeading(leading bool) {
 
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {
-	condition := group.Condition{Warm: true, Digest: l.finished, Digesting: l.running.Round != 0}
+	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
 	for _, held := range l.copies {
 		unsaved, bytes := held.Unsaved()
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes

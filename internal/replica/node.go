@@ -80,6 +80,7 @@ type Node struct {
 	sessions atomic.Uint64          // the last session number used
 	lookups  atomic.Uint64          // counts them, to vary which rows are sampled
 	offer    atomic.Pointer[offer]
+	reach    atomic.Int32
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
@@ -194,6 +195,9 @@ func (n *Node) Ready(now time.Duration) error {
 	}
 	return nil
 }
+
+// Reach returns how many other sites the node is connected to.
+func (n *Node) Reach() int { return int(n.reach.Load()) }
 
 func (n *Node) connected() []*Peer {
 	n.mu.Lock()

@@ -59,7 +59,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p.offer.Store(&offer{})
 	n.mu.Lock()
 	// Newest first: of two connections to one node, the older is probably dead.
-	n.peers = append([]*Peer{p}, n.peers...)
+	n.setPeers(append([]*Peer{p}, n.peers...))
 	n.mu.Unlock()
 	wake()
 	return p
@@ -69,7 +69,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 func (p *Peer) Close() {
 	p.closed.Store(true)
 	p.node.mu.Lock()
-	p.node.peers = without(slices.Clone(p.node.peers), p)
+	p.node.setPeers(without(slices.Clone(p.node.peers), p))
 	p.node.mu.Unlock()
 	for c := range p.node.held {
 		c.disconnect(p)
@@ -160,4 +160,16 @@ func (p *Peer) reportRate() float64 {
 	rate := p.rate
 	p.mu.Unlock()
 	return rate / float64(max(1, p.offered().feeds.count()))
+}
+
+// setPeers replaces the list of peers. The node's lock is held.
+func (n *Node) setPeers(peers []*Peer) {
+	sites := map[string]bool{}
+	for _, p := range peers {
+		if !p.local() {
+			sites[p.remote.Site] = true
+		}
+	}
+	n.peers = peers
+	n.reach.Store(int32(len(sites)))
 }
