@@ -43,7 +43,7 @@ func TestTimelineStaysSmallAndPreciseThroughAWeek(t *testing.T) {
 	if len(timeline.marks) > maxMarks {
 		t.Errorf("it holds %d marks", len(timeline.marks))
 	}
-	for age, tolerance := range map[int]time.Duration{0: 0, 10: 3, 600: 3, 900: 3, 3600: 240, 86400: 6000} {
+	for age, tolerance := range map[int]time.Duration{0: 0, 10: 3, 600: 3, 900: 3, 3600: 75, 86400: 6000} {
 		if lost := time.Duration(week-age)*time.Second - timeline.AsOf(row.Version(week-age)); lost > tolerance*time.Second {
 			t.Errorf("a frontier %d s old looks %v older", age, lost)
 		}
