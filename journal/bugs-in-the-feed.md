@@ -28,3 +28,14 @@ A host has the row's second life. The relay took the host's row for newer than i
 A tombstone at or below the horizon now counts as absence.
 
 Both of the last two are cases of one mistake: a fact that was true *as of* some version was used as if it were true up to now.
+
+## One node, cut from one direction, took every region out
+
+*Found by* an audit on separate machines, which cut single nodes from other sites. Our own tests had cut whole links, or a node from everything.
+No promise broke: hosts refused, as they should. But they need not have.
+
+- An origin leader that was cut from the regions, and not from its peers, went on leading. Members now tell each other how many regions they
+  reach, and a leader that has been outreached for two seconds hands over.
+- In a mesh, a preferred relay that was cut from the origin went round by another region, which was being fed by its own sibling. That made the sibling
+  stand down, the loop came apart, the sibling took over, and so on every 1.4 s: just under the 1.5 s that the other region waits before it turns to the origin.
+  A relay that does not hear the origin now leaves the importing to a sibling that does.

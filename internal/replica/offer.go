@@ -13,18 +13,22 @@ import (
 // It is not changed once shared.
 type offer struct {
 	feeds bitmap
+	hears bitmap
 	hops  []byte
 	ages  []uint32
 }
 
 func offerFrom(message *wire.Offer) *offer {
-	return &offer{feeds: message.Feeds, hops: message.Hops, ages: message.Ages}
+	return &offer{feeds: message.Feeds, hears: message.Hears, hops: message.Hops, ages: message.Ages}
 }
 
-func (o *offer) message() *wire.Offer { return &wire.Offer{Feeds: o.feeds, Hops: o.hops, Ages: o.ages} }
+func (o *offer) message() *wire.Offer {
+	return &wire.Offer{Feeds: o.feeds, Hears: o.hears, Hops: o.hops, Ages: o.ages}
+}
 
 func (o *offer) equal(other *offer) bool {
-	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hops, other.hops) && slices.Equal(o.ages, other.ages)
+	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hears, other.hears) &&
+		bytes.Equal(o.hops, other.hops) && slices.Equal(o.ages, other.ages)
 }
 
 // imports reports whether the node brings a partition into its region.

@@ -26,6 +26,9 @@ type sources struct {
 	route steady[string]
 	// standIn is whether the preferred relay has left the importing to us.
 	standIn steady[bool]
+	// hears is whether the origin offers this relay the partition. deaf: it offers it only to our sibling.
+	hears bool
+	deaf  steady[bool]
 	// importing is whether this relay brings the partition into the region.
 	importing bool
 	// imported is whether it ever has.
@@ -119,6 +122,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 			view.Offers = append(view.Offers, c.offerBy(peer))
 		}
 	}
+	c.hears = slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.remote.Role == Origin && offers(peer) })
 	choice := c.options.Route(c.id, view)
 	site := c.route.follow(now, choice.Site, choice.Wait)
 	if site != view.Source && c.preferred() {
@@ -163,6 +167,7 @@ func (c *Copy) offerOnward(now time.Duration, next *offer) {
 	if second := now.Truncate(time.Second); second != c.offeredAgeAt || age+agesPerTarget < c.offeredAge {
 		c.offeredAge, c.offeredAgeAt = age, second
 	}
+	next.hears.addIf(c.hears, c.id)
 	if c.importing {
 		put(&next.hops, c.id, byte(c.hops))
 		put(&next.ages, c.id, c.offeredAge)
@@ -173,10 +178,14 @@ func (c *Copy) offerOnward(now time.Duration, next *offer) {
 // shouldImport picks one of the two relays. If they cannot see each other
 // both try, and the sender picks.
 func (c *Copy) shouldImport(now time.Duration, peers []*Peer, able bool) bool {
+	sibling := first(peers, c.isOurRelay)
+	// A relay that is cut from the origin must not go round by a region that its sibling feeds.
+	if c.deaf.follow(now, !c.hears && sibling != nil && sibling.offered().hears.has(c.id), handover) {
+		able = false
+	}
 	if c.preferred() {
 		return able
 	}
-	sibling := first(peers, c.isOurRelay)
 	vacant := able && (sibling == nil || !sibling.offered().imports(c.id))
 	if vacant && sibling != nil {
 		return c.standIn.follow(now, true, handover)

@@ -22,7 +22,7 @@ import (
 // eachLoaded runs a scenario on several clusters that hold a full model, and are level.
 func eachLoaded(t *testing.T, scenario func(w *world)) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		w := newWorld(t, seed)
 		w.run(time.Second)
 		w.publish(w.rows)
@@ -97,6 +97,30 @@ func TestSilenceIsNotFreshnessAndIdlenessIsNotStaleness(t *testing.T) {
 		var refusal *replica.NotReady
 		if err := host.replica.Ready(w.clock(host)); !errors.As(err, &refusal) || refusal.Reason != replica.Stale {
 			w.fatalf("with a deposed leader: %v", err)
+		}
+	})
+}
+
+func TestOneRelayCutFromTheOriginCostsNoReadiness(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		for _, relay := range []string{"east-relay-0", "east-relay-1"} {
+			for _, member := range w.withRole(replica.Origin) {
+				w.cutFor([2]string{member.Name, relay}, 4*bound)
+			}
+			w.run(3 * bound)
+			w.run(bound, func() {
+				for _, held := range w.named(relay).replica.Status(0).Copies {
+					if held.ImportsFrom != "" {
+						w.fatalf("%s goes round by %s, though its sibling hears the origin", relay, held.ImportsFrom)
+					}
+				}
+				for _, host := range w.withRole(replica.Host) {
+					if err := host.replica.Ready(w.clock(host)); err != nil {
+						w.fatalf("with %s cut, %s: %v", relay, host.Name, err)
+					}
+				}
+			})
+			w.run(2 * bound)
 		}
 	})
 }

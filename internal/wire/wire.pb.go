@@ -123,7 +123,9 @@ type Offer struct {
 	// For each partition that a relay brings into its region, the hops it has made from the origin; else zero.
 	Hops []byte `protobuf:"bytes,2,opt,name=hops,proto3" json:"hops,omitempty"`
 	// For each partition that a relay feeds, its frontier's age in hundredths of the staleness target.
-	Ages          []uint32 `protobuf:"varint,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	Ages []uint32 `protobuf:"varint,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	// A bit for each partition that the origin offers to this relay.
+	Hears         []byte `protobuf:"bytes,4,opt,name=hears,proto3" json:"hears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Offer) GetHops() []byte {
 func (x *Offer) GetAges() []uint32 {
 	if x != nil {
 		return x.Ages
+	}
+	return nil
+}
+
+func (x *Offer) GetHears() []byte {
+	if x != nil {
+		return x.Hears
 	}
 	return nil
 }
@@ -1641,11 +1650,12 @@ const file_wire_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12)\n" +
 	"\x05offer\x18\x04 \x01(\v2\x13.freshet.wire.OfferR\x05offer\x12\x16\n" +
 	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
-	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\"E\n" +
+	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\"[\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
-	"\x04ages\x18\x03 \x03(\rR\x04ages\"\x9e\x05\n" +
+	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x9e\x05\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
