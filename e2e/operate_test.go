@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -94,6 +95,15 @@ func TestATableIsAddedAndABadEditRefusedWithoutARestart(t *testing.T) {
 		return trainer.publish(c.ctx, client.Batch{Table: "shops", IDs: []uint64{1}, Values: []byte{0, 1}})
 	})
 
+	// A node that had not yet read the first edit would refuse it along with the second.
+	for _, node := range slices.Concat(c.Origins, c.Relays["europe"]) {
+		c.await(func() error {
+			if !strings.Contains(node.Log(100), "reloaded the configuration") {
+				return fmt.Errorf("%s has not taken the new table", node.Name)
+			}
+			return nil
+		})
+	}
 	edit("1Gbps", "plenty")
 	c.await(func() error {
 		warnings := slices.DeleteFunc(c.status().Warnings, func(w *freshetv1.Warning) bool { return w.Code != "node_trouble" })
