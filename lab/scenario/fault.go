@@ -64,6 +64,7 @@ type Fault struct {
 	Links Patterns
 	For   Span
 
+	From   Patterns      // isolate: only from these nodes
 	Age    Span          // old-disk: how old
 	By     time.Duration // clock: how far; slow: how late, in real time
 	Chance float64       // loss: of a drop; slow: of a duplicate
@@ -75,6 +76,10 @@ type Fault struct {
 func (f Fault) String() string {
 	text := fmt.Sprintf("%s %s", f.Do, strings.Join(slices.Concat(f.Nodes, f.Links), ", "))
 	switch f.Do {
+	case Isolate:
+		if len(f.From) > 0 {
+			text += " from " + strings.Join(f.From, ", ")
+		}
 	case OldDisk:
 		text += fmt.Sprintf(" (%s old)", f.Age)
 	case Clock, Slow:
@@ -107,7 +112,7 @@ func (f Fault) check(s Setting) error {
 	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", linkKinds)
 	}
-	for _, pattern := range patterns {
+	for _, pattern := range slices.Concat(patterns, f.From) {
 		if pattern != Leader && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
 			return fmt.Errorf("%q matches none of %s", pattern, strings.Join(names, ", "))
 		}

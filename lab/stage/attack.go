@@ -87,9 +87,12 @@ func (a *attack) absent(node *cluster.Node, bringBack func() error) network.Undo
 }
 
 func (a *attack) others(node *cluster.Node) []*network.Machine {
-	machines := []*network.Machine{a.cluster.Operator}
+	var machines []*network.Machine
+	if len(a.From) == 0 {
+		machines = append(machines, a.cluster.Operator)
+	}
 	for _, other := range a.cluster.Nodes {
-		if other != node {
+		if other != node && (len(a.From) == 0 || a.From.Match(other.Name)) {
 			machines = append(machines, other.Machine)
 		}
 	}
