@@ -24,6 +24,9 @@ const (
 	describePatience = 3 * time.Second
 	// connectPatience is how long a node may take to accept a connection before it counts as down.
 	connectPatience = 20 * time.Second
+	// answerWindow is how much a node may send unasked. gRPC would find a size by probing
+	// with pings, and keep it so small that every few answers need an update, which wakes the host.
+	answerWindow = 16 << 20
 )
 
 // dial returns a connection that connects when first used. The caller's options win.
@@ -33,6 +36,8 @@ func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectPatience}),
+		grpc.WithStaticStreamWindowSize(answerWindow),
+		grpc.WithStaticConnWindowSize(answerWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
