@@ -17,7 +17,7 @@ import (
 
 const (
 	// workersPerCore goroutines take calls in turn, so that a call finds a stack that has already grown.
-	workersPerCore = 4
+	workersPerCore = 16
 	// writeBuffer lets several answers leave in one system call.
 	writeBuffer = 256 << 10
 	// requestWindow holds the largest request. Fixing it ends gRPC's probing with pings.

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/store"
 )
 
 // lockedRows is how many rows a lookup reads before it lets writers in.
@@ -54,11 +55,8 @@ func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.K
 	r.lock(id)
 	defer r.unlock()
 	for views := range slices.Chunk(r.byRow, prefetch.Batch) {
-		prefetchRows(views, keys[first:])
-		for _, v := range views {
-			found(first, v.copy.partition.Rows.Get(v.table, keys[first]))
-			first++
-		}
+		readTogether(views, keys, first, found)
+		first += len(views)
 	}
 	afterwards := now() // so that a pause while reading cannot outlast the proof
 	for _, p := range r.locked {
@@ -109,16 +107,29 @@ func (r *Reader) reset() {
 	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
 }
 
-func prefetchRows(views []*view, keys []row.Key) {
+// readTogether takes each step for all its rows before the next: index, row, and only then reading.
+func readTogether(views []*view, keys []row.Key, first int, found func(int, row.Row)) {
+	var slots [prefetch.Batch]store.Slot
+	var guessed [prefetch.Batch]bool
 	for i, v := range views {
 		if v.table != nil {
-			v.table.PrefetchIndex(keys[i])
+			v.table.PrefetchIndex(keys[first+i])
 		}
 	}
 	for i, v := range views {
 		if v.table != nil {
-			v.table.PrefetchKey(keys[i])
+			slots[i], guessed[i] = v.table.PrefetchKey(keys[first+i])
 		}
+	}
+	for i, v := range views {
+		rows, key := v.copy.partition.Rows, keys[first+i]
+		if guessed[i] {
+			if stored := v.table.Row(slots[i]); stored.Key == key {
+				found(first+i, rows.Answer(stored))
+				continue
+			}
+		}
+		found(first+i, rows.Get(v.table, key))
 	}
 }
 

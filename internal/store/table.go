@@ -97,12 +97,13 @@ func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
 // PrefetchIndex asks for the part of the index that holds a key.
 func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
 
-// PrefetchKey asks for the row that a key is likely to have. It waits for the
-// index, so call PrefetchIndex for the whole batch first.
-func (t *Table) PrefetchKey(key row.Key) {
-	if slot, ok := t.index.guess(key); ok {
-		t.PrefetchRow(slot, true)
+// PrefetchKey asks for the row that a key is likely to have, and returns its slot.
+// It waits for the index, so call PrefetchIndex for the whole batch first.
+func (t *Table) PrefetchKey(key row.Key) (likely Slot, ok bool) {
+	if likely, ok = t.index.guess(key); ok {
+		t.PrefetchRow(likely, true)
 	}
+	return likely, ok
 }
 
 // PrefetchRow asks for a row's key and version, or for the whole of it.
