@@ -10,7 +10,7 @@ import (
 )
 
 // divideCores shares out eight cores, and moves this process to the client's.
-func divideCores(first int) (cores, error) {
+func divideCores(first, server int) (cores, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return cores{}, err
@@ -21,7 +21,7 @@ func divideCores(first int) (cores, error) {
 			return cores{}, fmt.Errorf("cores %d to %d are not all available", first, first+7)
 		}
 	}
-	divided := cores{server: eight[:2], client: eight[2:6], others: eight[6:]}
+	divided := cores{server: eight[:server], client: eight[server:6], others: eight[6:]}
 	threads, err := procfs.AllThreads(unix.Getpid())
 	for _, thread := range threads {
 		err = errors.Join(err, divided.client.confine(thread.PID))

@@ -36,6 +36,7 @@ type Command struct {
 	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
 	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	HostCores   int           `default:"2" help:"How many of the eight cores the host has, from 1 to 4."`
 	FirstCore   int           `default:"0" help:"The first of the eight cores to use, or -1 to confine nothing."`
 	Out         string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
 }
@@ -111,7 +112,7 @@ func (b *bench) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if b.cores, err = divideCores(b.FirstCore); err != nil {
+	if b.cores, err = divideCores(b.FirstCore, min(max(b.HostCores, 1), 4)); err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
 	}
 	return b.cores.others.run(func() (err error) {
