@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -203,7 +202,6 @@ type countingWriter struct {
 }
 
 func (w countingWriter) Write(p []byte) (int, error) {
-	runtime.Gosched() // a save is long, and lookups go first
 	n, err := w.Writer.Write(p)
 	*w.count += uint64(n)
 	return n, err

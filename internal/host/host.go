@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/headroom"
 	"github.com/larkfeed/freshet/internal/link"
@@ -68,6 +69,7 @@ type host struct {
 	port          *port.Port
 	directory     *directory
 	metrics       metrics
+	chores        chore.Pacer
 	// shard is nil until a relay has described the cluster.
 	shard    atomic.Pointer[shard]
 	stopping atomic.Bool
@@ -204,7 +206,8 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 			Cluster: cluster.Cluster, Role: "host", Node: fmt.Sprintf("%s, shard %s", h.options.Region, h.options.Shard),
 			Partitions: partitions, Groups: groups,
 		},
-		Port: h.port,
+		Port:   h.port,
+		Chores: &h.chores,
 	})
 	if err != nil {
 		return nil, err

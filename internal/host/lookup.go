@@ -21,6 +21,9 @@ import (
 func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
 	start := clock.Now()
 	response, err := h.lookup(ctx, request)
+	if err == nil {
+		h.chores.LookedUp(start)
+	}
 	h.metrics.record(len(request.Ids), clock.Now()-start, err)
 	return response, err
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/budget"
+	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/replica"
 )
@@ -47,6 +48,9 @@ type peer interface {
 
 // Exchange holds all of a node's feed connections. It is safe for concurrent use.
 type Exchange struct {
+	// Chores, if set before Run, paces the taking in of frames.
+	Chores *chore.Pacer
+
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
@@ -67,19 +71,11 @@ type Exchange struct {
 // NewExchange returns an exchange for the node. Nothing leaves the site until
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *slog.Logger) *Exchange {
-	cores := halfTheCores()
-	connect := func(remote replica.Identity, wake func()) peer {
-		connected := node.Connect(clock.Now(), remote, wake)
-		if self.Role == replica.Host {
-			return modest{connected, cores}
-		}
-		return connected
-	}
 	return &Exchange{
 		Dial:      dial,
 		hello:     hello{Protocol: protocol, Shape: shape, Node: self},
 		log:       log,
-		connect:   connect,
+		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
 		tick:      node.Tick,
 		tickEvery: node.TickEvery,
 		throttle:  newThrottle(),

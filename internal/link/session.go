@@ -41,7 +41,11 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send()) })
-	socket.fail(readFrames(socket, func(frame []byte) error { return s.peer.Receive(clock.Now(), frame) }))
+	socket.fail(readFrames(socket, func(frame []byte) error {
+		now := clock.Now()
+		defer x.Chores.Done(now)
+		return s.peer.Receive(now, frame)
+	}))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
 		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)

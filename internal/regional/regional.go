@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/internal/checkpoint"
+	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/link"
@@ -35,6 +36,8 @@ type Options struct {
 	Folder disk.FS
 	Owner  disk.Identity
 	Port   *port.Port
+	// Chores paces feeds and checkpoints. It is nil on a relay, which has no lookups to spare.
+	Chores *chore.Pacer
 }
 
 // Node is a relay or host, apart from its services and its choice of peers.
@@ -61,6 +64,7 @@ func Open(options Options) (*Node, error) {
 	}
 	shape := link.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
+	n.Exchange.Chores = options.Chores
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
@@ -110,7 +114,7 @@ func (n *Node) load(ctx context.Context) {
 	for _, p := range n.options.Holds {
 		loads.Go(func() error {
 			if ctx.Err() == nil {
-				n.Cache.Load(clock.Now(), p, n.Replica.Copy(p))
+				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
 			}
 			return ctx.Err()
 		})

@@ -66,7 +66,9 @@ func (c *Copy) reportSamples(now time.Duration) {
 	if now < c.nextReport {
 		return
 	}
-	c.nextReport = now + c.options.Target/hostReports
+	interval := max(c.options.Target/hostReports, 1)
+	own := interval * time.Duration(c.id) / time.Duration(c.options.Partitions) // so that partitions take turns
+	c.nextReport = (now - own).Truncate(interval) + own + interval
 	c.mu.RLock()
 	listeners, limit := slices.Clone(c.inbound), max(c.reportLimit()/2, leastSamples)
 	c.mu.RUnlock()

@@ -54,10 +54,10 @@ func (o *Options) pingEvery() time.Duration { return min(maxPingEvery, o.Target/
 // share of its link, or +Inf.
 func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte {
 	goal := p.turnBytes(bytesPerSecond)
-	t := turn{now: now, pace: feed.Pace{Bytes: goal}}
 	if p.remote.Role == Host {
-		t.pace.Bytes, t.pace.Serving = min(goal, hostTurnBytes), true
+		goal = min(goal, hostTurnBytes)
 	}
+	t := turn{now: now, pace: feed.Pace{Bytes: goal, Serving: p.remote.Role == Host}}
 	frame := p.header(&t, bytesPerSecond)
 	p.credit.earn(now, bytesPerSecond, p.node.options.Target)
 	// A turn is cut by an estimate, so one that falls a little short also ends the frame.
@@ -70,6 +70,9 @@ func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 		frame.Messages = out.take(t, frame.Messages)
 		for _, message := range frame.Messages[before:] {
 			size += proto.Size(message)
+			if t.pace.Serving && message.GetDigests() != nil {
+				size = goal // few bytes, but a frame's worth of work
+			}
 			p.credit.spend(len(message.GetPiece().GetData()))
 			if message.GetProgress() != nil {
 				frame.Echo, frame.Incarnation = t.ping, p.remote.Incarnation

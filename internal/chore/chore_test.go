@@ -1,0 +1,36 @@
+package chore
+
+import (
+	"testing"
+	"time"
+)
+
+// play does pieces of work with a gap after each, and returns the share of the last second that went to them.
+func play(s *shift, now *time.Duration, length, gap time.Duration) float64 {
+	const piece = 50 * time.Microsecond
+	var worked time.Duration
+	for end := *now + length; *now < end; *now += gap {
+		if *now += piece; *now > end-time.Second {
+			worked += piece
+		}
+		if s.work(*now, piece) {
+			*now += rest
+			s.rested = *now
+		}
+	}
+	return worked.Seconds()
+}
+
+func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
+	s, now := new(shift), time.Hour
+	if share := play(s, &now, 5*time.Second, 0); share > 0.25 {
+		t.Errorf("a burst of chores takes %.2f of the time", share)
+	}
+	if share := play(s, &now, 2*time.Minute, 0); share < 0.75 {
+		t.Errorf("chores that never run out get only %.2f of the time", share)
+	}
+	play(s, &now, 2*time.Minute, time.Millisecond)
+	if share := play(s, &now, 5*time.Second, 0); share > 0.25 {
+		t.Errorf("after a long trickle, a burst takes %.2f of the time", share)
+	}
+}
