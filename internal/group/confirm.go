@@ -9,7 +9,9 @@ import (
 )
 
 const (
+	// A leader's confirmations renew its lease and date its feeds. A follower's only show that it keeps up.
 	confirmEvery    = 100 * time.Millisecond
+	followEvery     = leaseTime / 2
 	confirmPatience = 2 * time.Second
 	// maxConfirmations bounds those that wait for a quorum, and those that wait for the machine.
 	maxConfirmations = 1024
@@ -71,6 +73,9 @@ func (m *member) confirmRegularly(now time.Duration) {
 	}
 	if now >= m.confirmAt {
 		m.confirmAt = now + confirmEvery - TickEvery/2
+		if m.reign == nil && now-m.currentAsOf < followEvery {
+			return
+		}
 		m.barrier(now, func(time.Duration) { m.machine.Confirm(now) }, nil)
 	}
 }

@@ -19,8 +19,14 @@ import (
 	"github.com/larkfeed/freshet/internal/row"
 )
 
-// maxNoteBytes is where an entry of notes stops. Other partitions get their turn in the next.
-const maxNoteBytes = 4 << 20
+const (
+	// maxNoteBytes is where an entry of notes stops. Other partitions get their turn in the next.
+	maxNoteBytes = 4 << 20
+	// An entry costs a round of messages and fsyncs whatever its size, so one
+	// under smallNoteBytes is followed by a pause.
+	smallNoteBytes = 64 << 10
+	notePause      = 200 * time.Millisecond
+)
 
 // Ledger is a group.Machine.
 type Ledger struct {
@@ -31,8 +37,9 @@ type Ledger struct {
 	version row.Version
 	writers writers
 	leading bool
-	// nextNote is the copy whose turn it is.
+	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
+	noteAt   time.Duration
 	// writes is scratch space for each copy.
 	writes [][]replica.Write
 	digesting
@@ -183,20 +190,29 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
 		condition.Warm = condition.Warm && held.Warm(now)
 	}
-	var notes []byte
-	for turn := 0; l.leading && turn < len(l.copies) && len(notes) < maxNoteBytes; turn++ {
-		l.nextNote = (l.nextNote + 1) % len(l.copies)
-		if note := l.copies[l.nextNote].TakeNote(); note != nil {
-			notes = appendNote(notes, l.partition(l.nextNote), note)
-		}
-	}
-	if notes != nil {
+	if notes := l.takeNotes(now); notes != nil {
 		condition.Notes = append(condition.Notes, notes)
 	}
 	if l.leading && condition.Digesting {
 		condition.Notes = append(condition.Notes, []byte{kindStepDigest})
 	}
 	return condition
+}
+
+func (l *Ledger) takeNotes(now time.Duration) (notes []byte) {
+	if !l.leading || now < l.noteAt {
+		return nil
+	}
+	for turn := 0; turn < len(l.copies) && len(notes) < maxNoteBytes; turn++ {
+		l.nextNote = (l.nextNote + 1) % len(l.copies)
+		if note := l.copies[l.nextNote].TakeNote(); note != nil {
+			notes = appendNote(notes, l.partition(l.nextNote), note)
+		}
+	}
+	if notes != nil && len(notes) < smallNoteBytes {
+		l.noteAt = now + notePause
+	}
+	return notes
 }
 
 // View reads a ledger from any goroutine, until the ledger is next reset, loaded or dropped.
