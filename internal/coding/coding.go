@@ -53,6 +53,8 @@ func (c *Change) brief() bool { return c.Base != nil && c.Prefix > 0 }
 type Bases interface {
 	// Base returns the only live row with a key from first to last, inclusive.
 	Base(first, last row.Key) (row.Row, bool)
+	// Prefetch says that Base is about to be called for ranges that begin at these keys.
+	Prefetch(firsts []row.Key)
 }
 
 // MaxRows returns the most rows of t that a block may hold. It bounds a

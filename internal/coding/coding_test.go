@@ -215,6 +215,8 @@ func FuzzDecode(f *testing.F) {
 // anyKey has a base for every key, which lets a fuzzer reach the values.
 type anyKey []byte
 
+func (anyKey) Prefetch([]row.Key) {}
+
 func (value anyKey) Base(first, _ row.Key) (row.Row, bool) {
 	return row.Row{Key: first, Value: value}, true
 }

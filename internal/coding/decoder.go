@@ -16,9 +16,11 @@ type Decoder struct {
 	deltas        delta.Decoder
 	kinds         []uint64
 	first, second []uint64 // other columns
-	rows          []row.Row
-	values        []byte
-	warmer        warmer
+	// The range of keys in which each brief row lies.
+	firstKeys, lastKeys []row.Key
+	rows                []row.Row
+	values              []byte
+	warmer              warmer
 }
 
 // Decode returns all of a block's rows or none. They may alias the block but

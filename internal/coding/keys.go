@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/coding/column"
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -79,27 +80,41 @@ func (e *Encoder) pushKeys(brief, full []*Change) {
 
 // popKeys sets each row's key, and for a brief row its base as its value.
 func (d *Decoder) popKeys(brief, full []row.Row, bases Bases) error {
-	if len(brief) > 0 {
-		stem := d.stack.PopUniform(maxStemBits)
-		d.first = column.Pop(&d.stack, d.first, len(brief))
-		d.second = column.Pop(&d.stack, d.second, len(brief))
-		var leading uint64
-		for i := range brief {
-			leading += d.first[i]
-			further := d.second[i]
-			if further > keyBits-stem {
-				return ErrMalformed
-			}
-			rest := keyBits - stem - further
-			first := row.Key(leading<<further|d.stack.Pop(uint(further))) << rest
-			var found bool
-			if brief[i], found = bases.Base(first, first|(1<<rest-1)); !found {
-				return ErrBase
-			}
+	if err := d.popRanges(len(brief)); err != nil {
+		return err
+	}
+	for i := range brief {
+		if i%prefetch.Batch == 0 {
+			bases.Prefetch(d.firstKeys[i:min(i+prefetch.Batch, len(brief))])
+		}
+		var found bool
+		if brief[i], found = bases.Base(d.firstKeys[i], d.lastKeys[i]); !found {
+			return ErrBase
 		}
 	}
 	for i := range full {
 		full[i] = row.Row{Key: row.Key(d.stack.Pop(keyBits))}
+	}
+	return nil
+}
+
+// popRanges finds the range of keys that each brief row's prefix stands for.
+func (d *Decoder) popRanges(count int) error {
+	d.firstKeys, d.lastKeys = d.firstKeys[:0], d.lastKeys[:0]
+	if count == 0 {
+		return nil
+	}
+	stem := d.stack.PopUniform(maxStemBits)
+	d.first = column.Pop(&d.stack, d.first, count)
+	d.second = column.Pop(&d.stack, d.second, count)
+	var leading uint64
+	for i, further := range d.second {
+		if leading += d.first[i]; further > keyBits-stem {
+			return ErrMalformed
+		}
+		rest := keyBits - stem - further
+		first := row.Key(leading<<further|d.stack.Pop(uint(further))) << rest
+		d.firstKeys, d.lastKeys = append(d.firstKeys, first), append(d.lastKeys, first|(1<<rest-1))
 	}
 	return nil
 }

@@ -132,6 +132,8 @@ func dot(a, b []float32) (sum float64) {
 // held is a receiver's rows, in order of key.
 type held []row.Row
 
+func (held) Prefetch([]row.Key) {}
+
 func (h held) Base(first, last row.Key) (row.Row, bool) {
 	i := sort.Search(len(h), func(i int) bool { return h[i].Key >= first })
 	if i == len(h) || h[i].Key > last || i+1 < len(h) && h[i+1].Key <= last {

@@ -121,7 +121,10 @@ func (f *Feed) record(c *change) {
 	}
 	ticket, waiting := f.backlog.find(c.ref)
 	if !waiting {
-		entry := lack{ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted()}
+		entry := lack{
+			ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
+			bytes: uint32(rawBytes(c.new)),
+		}
 		if isAhead {
 			entry.held = ahead
 		} else {
@@ -129,12 +132,13 @@ func (f *Feed) record(c *change) {
 		}
 		ticket = f.add(entry)
 	}
-	entry := f.backlog.at(ticket)
-	entry.importance += c.Importance
+	if c.Importance > 0 {
+		f.backlog.at(ticket).importance += c.Importance
+	}
 	if f.standby {
-		f.backlog.setBytes(ticket, rawBytes(c.new))
 		return
 	}
+	entry := f.backlog.at(ticket)
 	item := f.measure(c, entry.base)
 	item.New = entry.heldDeleted
 	f.schedule(c.Now, ticket, item)

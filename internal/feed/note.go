@@ -60,7 +60,8 @@ func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []ro
 	for _, slot := range likely {
 		table.PrefetchRow(slot, false)
 	}
-	f.prefetchEntries(table, likely, true)
+	f.prefetchTickets(table, likely)
+	f.prefetchEntries(table, likely)
 	for i, key := range keys {
 		slot, present := table.Find(key)
 		if !present {

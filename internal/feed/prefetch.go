@@ -23,24 +23,30 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	}
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows {
-			feed.prefetchEntries(table, slots, !feed.standby)
+			feed.prefetchTickets(table, slots)
+		}
+	}
+	for _, feed := range p.feeds {
+		if feed.backlog.rows > cachedRows && !feed.standby {
+			feed.prefetchEntries(table, slots)
 		}
 	}
 }
 
-// prefetchEntries prepares for changes to the beliefs about at most prefetch.Batch rows, and to their bases if asked.
-func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot, bases bool) {
+func (f *Feed) prefetchTickets(table *rowset.Table, slots []store.Slot) {
 	for _, slot := range slots {
 		f.backlog.prefetch(refOf(table, slot))
 	}
+}
+
+// prefetchEntries follows prefetchTickets. Only a feed that orders its rows reads the whole of a base.
+func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot) {
 	waiting := make([]priority.Ticket, 0, prefetch.Batch)
 	for _, slot := range slots {
 		ticket, found := f.backlog.find(refOf(table, slot))
 		if found {
-			f.backlog.lacks.Prefetch(uint32(ticket))
-		}
-		if found && bases {
 			waiting = append(waiting, ticket)
+			f.backlog.lacks.Prefetch(uint32(ticket))
 		}
 		if !f.standby {
 			f.queue.Prefetch(refOf(table, slot), ticket)

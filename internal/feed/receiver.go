@@ -206,6 +206,8 @@ func (p *Partition) tableNamed(id uint64) (*rowset.Table, error) {
 // liveRows gives a decoder its bases.
 type liveRows struct{ table *rowset.Table }
 
+func (l liveRows) Prefetch(firsts []row.Key) { l.table.Prefetch(firsts) }
+
 func (l liveRows) Base(first, last row.Key) (base row.Row, found bool) {
 	for slot := range l.table.Scan(first, last) {
 		if r := l.table.Row(slot); !r.Deleted() {

@@ -9,7 +9,8 @@ const PageSize = 512
 // Array never copies its elements, so growing takes no pause and no spare
 // memory, and pointers to them stay valid. The zero value is empty.
 type Array[T any] struct {
-	pages []*[PageSize]T
+	// Pages are slices: Go checks a pointer to an array by reading through it, which is a second cache miss.
+	pages [][]T
 }
 
 // At returns element i, which is zero until it is first set.
@@ -22,7 +23,7 @@ func (a *Array[T]) At(i uint32) *T {
 
 func (a *Array[T]) grow(i uint32) {
 	for int(i/PageSize) >= len(a.pages) {
-		a.pages = append(a.pages, new([PageSize]T))
+		a.pages = append(a.pages, make([]T, PageSize))
 	}
 }
 

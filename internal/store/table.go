@@ -81,7 +81,7 @@ func (t *Table) Prefetch(keys []row.Key) {
 	}
 }
 
-// Guess appends the slots that Find is likely to return for a batch of keys. It looks at no row.
+// Guess appends the likely slots of a batch of keys, or of the rows that follow them. It looks at no row.
 func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
 	for _, key := range keys {
 		t.index.prefetch(key)
