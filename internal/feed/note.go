@@ -56,12 +56,8 @@ func (f *Feed) ApplyDeliveries(now time.Duration, deliveries []byte) {
 }
 
 func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []row.Key, versions []row.Version) {
-	likely := table.Guess(make([]store.Slot, 0, prefetch.Batch), keys)
-	for _, slot := range likely {
-		table.PrefetchRow(slot, false)
-	}
-	f.prefetchTickets(table, likely)
-	f.prefetchEntries(table, likely)
+	likely := f.prefetchBeliefs(make([]store.Slot, 0, prefetch.Batch), table, keys)
+	f.prefetchBases(table, likely, false)
 	for i, key := range keys {
 		slot, present := table.Find(key)
 		if !present {

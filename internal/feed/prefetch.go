@@ -2,7 +2,6 @@ package feed
 
 import (
 	"github.com/larkfeed/freshet/internal/prefetch"
-	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
 	"github.com/larkfeed/freshet/internal/store"
@@ -29,6 +28,7 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows && !feed.standby {
 			feed.prefetchEntries(table, slots)
+			feed.prefetchBases(table, slots, true)
 		}
 	}
 }
@@ -39,21 +39,42 @@ func (f *Feed) prefetchTickets(table *rowset.Table, slots []store.Slot) {
 	}
 }
 
-// prefetchEntries follows prefetchTickets. Only a feed that orders its rows reads the whole of a base.
 func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot) {
-	waiting := make([]priority.Ticket, 0, prefetch.Batch)
 	for _, slot := range slots {
-		ticket, found := f.backlog.find(refOf(table, slot))
-		if found {
-			waiting = append(waiting, ticket)
+		ticket, waiting := f.backlog.find(refOf(table, slot))
+		if waiting {
 			f.backlog.lacks.Prefetch(uint32(ticket))
 		}
 		if !f.standby {
 			f.queue.Prefetch(refOf(table, slot), ticket)
 		}
 	}
-	for _, ticket := range waiting {
-		f.partition.bases.prefetch(table.Number, f.backlog.at(ticket).base, !f.standby)
+}
+
+func (f *Feed) prefetchBases(table *rowset.Table, slots []store.Slot, whole bool) {
+	for _, slot := range slots {
+		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
+			f.partition.bases.prefetch(table.Number, f.backlog.at(ticket).base, whole)
+		}
+	}
+}
+
+// prefetchBeliefs prepares for a look at what is believed of at most prefetch.Batch rows.
+// It appends their likely slots.
+func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []row.Key) []store.Slot {
+	slots = table.Guess(slots, keys)
+	for _, slot := range slots {
+		table.PrefetchRow(slot, false)
+	}
+	f.prefetchTickets(table, slots)
+	f.prefetchEntries(table, slots)
+	return slots
+}
+
+// PrefetchReads prepares for the HandleRead of at most prefetch.Batch ranges that begin at these keys.
+func (s *Sender) PrefetchReads(id row.Table, firsts []row.Key) {
+	if table := s.feed.partition.Rows.Existing(id); table != nil {
+		s.feed.prefetchBeliefs(make([]store.Slot, 0, prefetch.Batch), table, firsts)
 	}
 }
 

@@ -23,16 +23,17 @@ func (f *Floors) Add(floor row.Version) {
 	if f.counts == nil {
 		f.counts = map[row.Version]int{}
 	}
-	count, known := f.counts[floor]
-	f.counts[floor] = count + 1
-	if !known {
+	known := len(f.counts)
+	if f.counts[floor]++; len(f.counts) > known {
 		heap.Push(&f.lowest, floor)
 	}
 }
 
 // Remove undoes an Add.
 func (f *Floors) Remove(floor row.Version) {
-	f.counts[floor]--
+	if f.counts[floor]--; floor != f.lowest[0] {
+		return
+	}
 	for len(f.lowest) > 0 && f.counts[f.lowest[0]] == 0 {
 		delete(f.counts, heap.Pop(&f.lowest).(row.Version))
 	}

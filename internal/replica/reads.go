@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/tally"
 	"github.com/larkfeed/freshet/internal/wire"
@@ -37,7 +38,17 @@ func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads
 	if out.region == nil && !c.importing {
 		return // the host has told our sibling too
 	}
+	var firsts []row.Key
+	for keys := range tally.Counts(report) {
+		first, _ := keys.Keys()
+		firsts = append(firsts, first)
+	}
+	done := 0
 	for keys, count := range tally.Counts(report) {
+		if done%prefetch.Batch == 0 {
+			out.sender.PrefetchReads(table, firsts[done:min(done+prefetch.Batch, len(firsts))])
+		}
+		done++
 		if key, known := out.sender.HandleRead(now, table, keys, count); known && c.importing {
 			c.tally.Add(table, key, count)
 		}
