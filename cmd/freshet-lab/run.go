@@ -18,7 +18,7 @@ type runCommand struct {
 	Scenario string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
 
 	Workload *string        `group:"Model" placeholder:"reference" help:"A workload's name, or the path of a file."`
-	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. A run needs about 30 times as much memory."`
+	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. At speed 10 a run needs about a core for each 32MB."`
 	Speed    *float64       `group:"Model" placeholder:"10" help:"Model seconds in a real second."`
 	Seed     *uint64        `group:"Model" placeholder:"1" help:"Decides the model, the traffic and the faults."`
 	ReadRate *float64       `group:"Model" placeholder:"N" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`

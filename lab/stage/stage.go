@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type Options struct {
 // convergeWithin is the model time that hosts get, once writes stop, to hold the last
 // values. The reference budget carries a whole raw model in three quarters of it.
 const convergeWithin = time.Hour
+
+// bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together.
+const bytesPerCore = 320e6
 
 // crashed is broken by a server that ends unasked.
 const crashed tally.Promise = "crash"
@@ -99,6 +103,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 func (s *stage) prepare(ctx context.Context) (err error) {
 	if s.timeline, err = s.Timeline(); err != nil {
 		return err
+	}
+	if cores := float64(runtime.NumCPU()); float64(s.Size)*s.Speed > cores*bytesPerCore {
+		s.say("warning: %g cores may not keep up, and the run would then fail: try --size %.0fMB, or a lower --speed", cores, cores*bytesPerCore/s.Speed/1e6)
 	}
 	laws, err := workload.Load(s.Workload)
 	if err != nil {

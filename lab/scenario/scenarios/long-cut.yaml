@@ -1,5 +1,5 @@
 about: Europe is cut off for six hours, in which nearly every row changes. The origin's memory must level off.
-size: 128MB
+size: 32MB
 speed: 40
 measure: 500m
 concerned: europe-*

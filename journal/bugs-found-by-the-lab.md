@@ -1,0 +1,41 @@
+# Bugs found by the lab
+
+Each scenario ran on a machine of 8 cores, at the reference budget, with 128 MB unless said otherwise.
+No run broke one of the four promises. All of these cost availability or space.
+
+## In Freshet
+
+**A cold member won elections.** In `disk-faults`, 8 hosts that no fault touched were not ready for 7 minutes.
+The logs showed a member that had restarted 8 minutes before taking two groups, because its seat came first, while
+a warm one stood by. It had no bases, and its whole backlog was due at once. Now warm members campaign first
+(b3f57a0). That was not enough: 4 hosts still dropped out, since the faults came faster than members grew warm.
+And when all three restarted, in `origin-faults`, 38% of rows were late. So checkpoints and snapshots now carry the
+feeds' backlogs and bases (7e97ca1).
+
+| `late_share` | at first | warm members first | backlogs kept |
+|---|---|---|---|
+| `disk-faults` | 0.13 | 0.0075 | 0 |
+| `origin-faults` | 0.38 | not run | 0.0006 |
+
+**A comparison could begin again for ever.** In `shared-egress-storm`, Europe recovered in 7 minutes, and then two
+hosts in Asia refused for 30. When two replies arrived between a sender's turns, its next question listed ranges out
+of order, and it rejected the answer to that as malformed (fixed in 9b7da9a). The logs of scenarios that had *passed*
+held thousands of these restarts: a session that can always begin again hides its own errors. Read the warnings.
+
+**An idle trainer's last tombstones stayed.** `tombstones` ended with 287 of 29,435. The first guess was that the origin
+rested too long between checkpoints. But 287 is three seconds of deletes, and three seconds is the spacing of
+marks: with no new version the last mark is renewed, so it never grows old (287a020). The simulation had
+gone on publishing empty versions. Now it does both.
+
+## In the lab
+
+**A starved sampler made up a breach.** At a load of 60 on 32 cores, the counters went unread for 267 ms, and
+`budget_peak` was estimated at 1.013. The reader is now a process of its own, with real-time priority. On a machine
+with nothing else to do, the longest gap of a run is 11 to 14 ms. On one with a load of 100 it was still 131 ms.
+
+**The trainer could collapse, which flattered the links.** With several tables and 32 publishes in flight, each new call
+carried a row or two, and it never caught up: 31% of rows were published, and the links were half idle.
+The check for too little traffic failed that run. An earlier `chaos` had passed with the same bug, and was run again (6e08a31).
+
+**Two scenarios were too large for their speed.** At 128 MB the trainer fell 220 real seconds behind in `starvation`, and 23
+in `long-cut`. The lab fails such a run. Both now have 32 MB, with the same faults and limits.
