@@ -21,11 +21,16 @@ feeds' backlogs and bases (7e97ca1).
 hosts in Asia refused for 30. When two replies arrived between a sender's turns, its next question listed ranges out
 of order, and it rejected the answer to that as malformed (fixed in 9b7da9a). The logs of scenarios that had *passed*
 held thousands of these restarts: a session that can always begin again hides its own errors. Read the warnings.
+With the fix the scenario passes, and its logs have none.
 
 **An idle trainer's last tombstones stayed.** `tombstones` ended with 287 of 29,435. The first guess was that the origin
 rested too long between checkpoints. But 287 is three seconds of deletes, and three seconds is the spacing of
 marks: with no new version the last mark is renewed, so it never grows old (287a020). The simulation had
 gone on publishing empty versions. Now it does both.
+
+**Open: `long-cut` misses its limit on memory.** Through a cut of six hours the origin's memory does level off: the mean
+node had 133 MB after one hour, 141 after two and 146 after five and a half. But the largest grew by 2.26 times the 32 MB
+model, and the scenario expects at most 2. That limit was an estimate made before any run, and has not been moved.
 
 ## In the lab
 
