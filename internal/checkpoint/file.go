@@ -28,6 +28,8 @@ const (
 	lengthBytes   = 4
 	checksumBytes = 8
 	maxPayload    = 256 << 10
+	// writtenPayload is less, since a write keeps a core from lookups for as long as it lasts.
+	writtenPayload = 64 << 10
 )
 
 // Write replaces the file name by what save writes, durably. After an error or
@@ -91,10 +93,10 @@ type writer struct {
 func (w *writer) Write(p []byte) (int, error) {
 	written := 0
 	for written < len(p) && w.err == nil {
-		n := min(len(p)-written, lengthBytes+maxPayload-len(w.chunk))
+		n := min(len(p)-written, lengthBytes+writtenPayload-len(w.chunk))
 		w.chunk = append(w.chunk, p[written:written+n]...)
 		written += n
-		if len(w.chunk) == lengthBytes+maxPayload {
+		if len(w.chunk) == lengthBytes+writtenPayload {
 			w.flush()
 		}
 	}

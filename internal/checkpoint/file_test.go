@@ -55,7 +55,7 @@ func readRaw(raw []byte) ([]byte, error) {
 }
 
 func TestFilesOfAnySizeComeBack(t *testing.T) {
-	for _, size := range []int{0, 1, maxPayload - 1, maxPayload, 2*maxPayload + 1} {
+	for _, size := range []int{0, 1, writtenPayload - 1, writtenPayload, 2*writtenPayload + 1} {
 		want := noise(1, size)
 		folder := folderWith(t, want)
 		if got, err := readAll(folder, "label"); err != nil || !bytes.Equal(got, want) {
@@ -84,15 +84,15 @@ func TestDamageIsNeverHandedOut(t *testing.T) {
 	}
 	expectDamage(append(raw, 0), small)
 
-	large := noise(1, 2*maxPayload)
-	raw, other := rawBytes(folderWith(t, large)), rawBytes(folderWith(t, noise(2, 2*maxPayload)))
-	second := len(header) + lengthBytes + maxPayload + checksumBytes
+	large := noise(1, 2*writtenPayload)
+	raw, other := rawBytes(folderWith(t, large)), rawBytes(folderWith(t, noise(2, 2*writtenPayload)))
+	second := len(header) + lengthBytes + writtenPayload + checksumBytes
 	expectDamage(raw[:second], large)
 	expectDamage(append(raw[:second:second], other[second:]...), large)
 }
 
 func TestACrashOrErrorAtEveryStepLeavesAWholeFile(t *testing.T) {
-	older, newer := noise(1, 3000), noise(2, maxPayload+3000)
+	older, newer := noise(1, 3000), noise(2, writtenPayload+3000)
 	random := rand.New(rand.NewPCG(1, 1))
 	for failAt, done := 1, false; !done; failAt++ {
 		folder, step := folderWith(t, older), 0

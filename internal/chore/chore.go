@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A stint is about as long as a lookup, and a rest is the shortest sleep that Go's timers give.
-	stint = 300 * time.Microsecond
+	// A stint is shorter than a lookup, and a rest is the shortest sleep that Go's timers give.
+	stint = 150 * time.Microsecond
 	rest  = time.Millisecond
 	// A host must keep up, whatever its lookups think of it. So stints grow
 	// by their first length for each growEvery in which the chores never ran out.

@@ -23,14 +23,14 @@ func play(s *shift, now *time.Duration, length, gap time.Duration) float64 {
 
 func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
 	s, now := new(shift), time.Hour
-	if share := play(s, &now, 5*time.Second, 0); share > 0.25 {
+	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
 		t.Errorf("a burst of chores takes %.2f of the time", share)
 	}
-	if share := play(s, &now, 2*time.Minute, 0); share < 0.75 {
+	if share := play(s, &now, 2*time.Minute, 0); share < 0.6 {
 		t.Errorf("chores that never run out get only %.2f of the time", share)
 	}
 	play(s, &now, 2*time.Minute, time.Millisecond)
-	if share := play(s, &now, 5*time.Second, 0); share > 0.25 {
+	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
 		t.Errorf("after a long trickle, a burst takes %.2f of the time", share)
 	}
 }
