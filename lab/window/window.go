@@ -21,7 +21,7 @@ const Length = 10 * time.Second
 const mostDoubt = 1.2
 
 // Sample says that the counter showed Bytes at some moment from Before to After.
-// Samples are in order, and do not overlap.
+// Samples are in order.
 type Sample struct {
 	Before, After time.Duration
 	Bytes         uint64
