@@ -61,6 +61,15 @@ type Reading struct {
 	Counters      map[Link]Counter
 }
 
+// Uplink is one real machine's part of its site's links.
+type Uplink interface {
+	// Watch reads, at an interval and until the context ends, the bytes offered to
+	// each site and the packets dropped in all. The slice is valid only in the call.
+	Watch(ctx context.Context, every time.Duration, record func(before, after time.Time, offered []uint64, dropped uint64)) error
+	// Close removes the shapers and the routes.
+	Close() error
+}
+
 // Undo ends a fault.
 type Undo func() error
 
@@ -94,6 +103,11 @@ type Machine struct {
 
 	device string                   // its port on the site's router
 	enter  func(func() error) error // runs a function in the machine's namespace
+}
+
+// Here returns the machine that this process runs on.
+func Here(site, address string) *Machine {
+	return &Machine{Site: site, Address: address, enter: func(run func() error) error { return run() }}
 }
 
 // Start starts a command on the machine.

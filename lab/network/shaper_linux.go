@@ -18,12 +18,20 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 	if !exists {
 		return fmt.Errorf("there is no link %s", link)
 	}
+	shaper := newShaper(netlink.QdiscAttrs{LinkIndex: device, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}, bitsPerSecond)
+	if err := s.byName[link.From].QdiscReplace(shaper); err != nil {
+		return fmt.Errorf("shape link %s (the kernel needs sch_tbf): %w", link, err)
+	}
+	return nil
+}
+
+func newShaper(place netlink.QdiscAttrs, bitsPerSecond float64) *netlink.Tbf {
 	rate := bitsPerSecond / 8
 	if rate == 0 {
 		rate = unlimited
 	}
 	shaper := &netlink.Tbf{
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: device, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
+		QdiscAttrs: place,
 		Rate:       uint64(rate),
 		Buffer:     netlink.Xmittime(uint64(rate), uint32(max(rate*burstSeconds, 4*frameBytes))),
 		Limit:      uint32(max(rate*queueSeconds, 64*frameBytes)),
@@ -33,10 +41,7 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 		// that it queues, drops and counts the packets that a wire would carry.
 		shaper.Peakrate, shaper.Minburst = unlimited, frameBytes+32
 	}
-	if err := s.byName[link.From].QdiscReplace(shaper); err != nil {
-		return fmt.Errorf("shape link %s (the kernel needs sch_tbf): %w", link, err)
-	}
-	return nil
+	return shaper
 }
 
 func (s *sites) Counters() (map[Link]Counter, error) {
@@ -58,7 +63,7 @@ func readCounters(routers map[string]*netlink.Handle, devices map[Link]int) (map
 	}
 	counters := make(map[Link]Counter, len(devices))
 	for link, device := range devices {
-		counter, found := counterOf(shapers[link.From], device)
+		counter, _, found := counterOf(shapers[link.From], device, netlink.HANDLE_ROOT)
 		if !found {
 			return nil, fmt.Errorf("the kernel gave no counters for link %s", link)
 		}
@@ -67,15 +72,15 @@ func readCounters(routers map[string]*netlink.Handle, devices map[Link]int) (map
 	return counters, nil
 }
 
-func counterOf(shapers []netlink.Qdisc, device int) (Counter, bool) {
+func counterOf(shapers []netlink.Qdisc, device int, parent uint32) (_ Counter, packets uint32, found bool) {
 	for _, shaper := range shapers {
 		attributes := shaper.Attrs()
-		if attributes.LinkIndex != device || attributes.Parent != netlink.HANDLE_ROOT {
+		if attributes.LinkIndex != device || attributes.Parent != parent {
 			continue
 		}
 		if counts := attributes.Statistics; counts != nil && counts.Basic != nil && counts.Queue != nil {
-			return Counter{Sent: counts.Basic.Bytes, Queued: uint64(counts.Queue.Backlog), Dropped: uint64(counts.Queue.Drops)}, true
+			return Counter{Sent: counts.Basic.Bytes, Queued: uint64(counts.Queue.Backlog), Dropped: uint64(counts.Queue.Drops)}, counts.Basic.Packets, true
 		}
 	}
-	return Counter{}, false
+	return Counter{}, 0, false
 }
