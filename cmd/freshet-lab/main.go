@@ -13,6 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkfeed/freshet/lab/binary"
+	"github.com/larkfeed/freshet/lab/flood"
+	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/serving"
 	"github.com/larkfeed/freshet/lab/slice"
@@ -23,8 +25,10 @@ type commands struct {
 	List  listCommand     `cmd:"" help:"List the scenarios."`
 	Build buildCommand    `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
 	Serve serving.Command `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
-	Drive slice.Drive     `cmd:"" help:"Play one slice of a workload against a cluster that is already up."`
-	Merge slice.Merge     `cmd:"" help:"Merge the results of a run's slices."`
+	Node  machine.Node    `cmd:"" help:"Run one node of a scenario on this machine, and count its bytes to other sites."`
+	Drive slice.Drive     `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
+	Merge slice.Merge     `cmd:"" help:"Make the report of a run on separate machines."`
+	Flood flood.Flood     `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`
 }
 
 func main() {

@@ -82,8 +82,9 @@ func (c *Cluster) start() (err error) {
 	if err := c.SetBudgets(c.options.Setting.Links(), unlimited); err != nil {
 		return err
 	}
+	config := Config{Setting: c.options.Setting, Roster: c.roster()}
 	for _, node := range c.Nodes {
-		node.Command = c.command(node)
+		node.Command = config.Command(c.options.Program, node.member(), node.Folder.Path, c.configPath())
 		if err := node.Start(); err != nil {
 			return err
 		}
@@ -119,25 +120,18 @@ func (c *Cluster) add(planned scenario.Node) error {
 	return node.Clock.Set(0)
 }
 
-func (c *Cluster) command(node *Node) []string {
-	command := []string{c.options.Program, string(node.Role), "--name", node.Name, "--data", node.Folder.Path}
-	if node.Role != scenario.Host {
-		return append(command, "--config", c.configPath())
+func (c *Cluster) roster() (roster Roster) {
+	for _, node := range c.Nodes {
+		roster = append(roster, node.member())
 	}
-	return append(command,
-		"--region", node.Site,
-		"--shard", fmt.Sprintf("%d/%d", node.Shard, c.options.Setting.Shards),
-		"--relay", strings.Join(c.Addresses(scenario.Relay, node.Site), ","),
-		"--listen", node.Machine.Address)
+	return roster
 }
+
+func (n *Node) member() Member { return Member{Node: n.Node, Address: n.Machine.Address} }
 
 // Addresses lists where a site's nodes of one role listen.
 func (c *Cluster) Addresses(role scenario.Role, site string) []string {
-	var addresses []string
-	for _, node := range c.members(role, site) {
-		addresses = append(addresses, node.Address)
-	}
-	return addresses
+	return c.roster().Of(role, site).Addresses()
 }
 
 // Replace does what an operator does about an origin node that is dead for good.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/workload"
 )
 
 // unlimited is a budget in bits a second that one machine cannot fill.
@@ -25,6 +27,14 @@ type Table struct {
 	Format    string
 	Dimension int  `yaml:",omitempty"`
 	Dense     bool `yaml:",omitempty"`
+}
+
+// Tables lists a workload's tables.
+func Tables(w *workload.Workload) (tables []Table) {
+	for _, table := range w.Tables {
+		tables = append(tables, Table(table))
+	}
+	return tables
 }
 
 type member struct{ Name, Address string }
@@ -53,53 +63,68 @@ func (c *Cluster) SetEgress(bitsPerSecond float64) {
 func (c *Cluster) configPath() string { return filepath.Join(c.options.Scratch, "freshet.yaml") }
 
 func (c *Cluster) writeLocked() error {
-	text, err := yaml.Marshal(c.configLocked())
+	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Roster: c.roster(), Budgets: c.budgets, Egress: c.egress}
+	return errors.Join(config.Write(c.configPath()), config.Write(filepath.Join(c.options.Logs, "freshet.yaml")))
+}
+
+// Config is what a configuration file is made from.
+type Config struct {
+	Setting scenario.Setting
+	Tables  []Table
+	Roster  Roster
+	// Budgets are in bits a second. A link that has none here is wide open.
+	Budgets map[network.Link]float64
+	Egress  float64
+}
+
+// Write replaces a file in one step, since nodes may be reading it.
+func (c Config) Write(path string) error {
+	text, err := yaml.Marshal(c.sections())
 	if err != nil {
 		return err
 	}
-	draft := c.configPath() + ".new"
-	return errors.Join(
-		os.WriteFile(draft, text, 0o644), os.Rename(draft, c.configPath()),
-		os.WriteFile(filepath.Join(c.options.Logs, "freshet.yaml"), text, 0o644))
+	return errors.Join(os.WriteFile(path+".new", text, 0o644), os.Rename(path+".new", path))
 }
 
-func (c *Cluster) configLocked() section {
-	setting := c.options.Setting
+func (c Config) sections() section {
+	setting := c.Setting
 	staleness := section{"target": setting.Real(scenario.Target), "bound": setting.Real(scenario.Bound)}
 	if setting.NoBound {
 		staleness["bound"] = "off"
 	}
 	origin := section{"site": scenario.TrainingSite, "nodes": c.members(scenario.Origin, scenario.TrainingSite)}
-	if c.egress > 0 {
-		origin["egress"] = rate(c.egress)
+	if c.Egress > 0 {
+		origin["egress"] = rate(c.Egress)
 	}
 	var regions, links []section
 	for _, region := range setting.RegionNames() {
 		regions = append(regions, section{"name": region, "relays": c.members(scenario.Relay, region)})
 	}
 	for _, link := range setting.Links() {
-		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(c.budgets[link])})
+		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})
 	}
+	// Every origin node must lead a group. For up to six nodes, these are Freshet's defaults.
+	groups := max(setting.Origins, 6)
 	return section{
-		"cluster":   "lab",
-		"staleness": staleness,
-		"feeds":     section{"policy": setting.Policy, "coding": setting.Coding, "audit_every": setting.Real(auditEvery)},
-		"tables":    c.options.Tables,
-		"origin":    origin,
-		"regions":   regions,
-		"links":     links,
+		"cluster":    "lab",
+		"groups":     groups,
+		"partitions": 4 * groups,
+		"staleness":  staleness,
+		"feeds":      section{"policy": setting.Policy, "coding": setting.Coding, "audit_every": setting.Real(auditEvery)},
+		"tables":     c.Tables,
+		"origin":     origin,
+		"regions":    regions,
+		"links":      links,
 	}
 }
 
 // rate rounds down, so that Freshet is never told of more than the lab allows.
 func rate(bitsPerSecond float64) string { return fmt.Sprintf("%dbps", int64(bitsPerSecond)) }
 
-func (c *Cluster) members(role scenario.Role, site string) []member {
+func (c Config) members(role scenario.Role, site string) []member {
 	var members []member
-	for _, node := range c.Nodes {
-		if node.Role == role && node.Site == site {
-			members = append(members, member{Name: node.Name, Address: node.Machine.Address})
-		}
+	for _, node := range c.Roster.Of(role, site) {
+		members = append(members, member{Name: node.Name, Address: node.Address})
 	}
 	return members
 }

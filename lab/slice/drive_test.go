@@ -1,9 +1,10 @@
 package slice
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/binary"
 	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/tally"
@@ -24,49 +26,49 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// startCluster returns a drive aimed at a new cluster of one region.
-func startCluster(t *testing.T) Drive {
-	s, folder := must(scenario.Load("direct")), t.TempDir()
-	s.Regions, s.Speed = 1, 1
-	var tables []cluster.Table
-	for _, table := range must(workload.Load("mixed")).Tables {
-		tables = append(tables, cluster.Table(table))
+const small = `{workload: mixed, size: 1MB, speed: 1, read_rate: 5000, regions: 1, warm_up: 0s, measure: 4s}`
+
+func writeFile(t *testing.T, name, text string) string {
+	path := filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
 	}
+	return path
+}
+
+// startCluster returns the plan of a run against a new cluster on loopback.
+func startCluster(t *testing.T) machine.Plan {
+	plan, folder := machine.Plan{Scenario: writeFile(t, "small.yaml", small), Out: t.TempDir()}, t.TempDir()
+	s := must(scenario.Load(plan.Scenario))
 	c := must(cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: tables, Network: network.Loopback(), Scratch: folder, Logs: folder,
+		Setting: s.Setting, Tables: cluster.Tables(must(workload.Load(s.Workload))), Network: network.Loopback(), Scratch: folder, Logs: folder,
 		Program:  must(binary.Build(t.Context(), binary.Freshet, folder, false)),
 		Fillable: func(scenario.Node) bool { return false },
 		Died:     func(node *cluster.Node, err error) { t.Errorf("%s died: %v", node.Name, err) },
 	}))
 	t.Cleanup(func() { c.Close() })
-	region := s.RegionNames()[0]
-	return Drive{
-		Origins: c.Addresses(scenario.Origin, scenario.TrainingSite),
-		Relays:  map[string]string{region: strings.Join(c.Addresses(scenario.Relay, region), ",")},
-		Hosts:   map[string]string{region: strings.Join(c.Addresses(scenario.Host, region), ",")},
-		Setting: Setting{
-			Workload: "mixed", Size: 1e6, Seed: 1, Speed: 1, ReadRate: 5000,
-			Length: 4 * time.Second, Bound: scenario.Bound, Converge: 2 * time.Minute,
-		},
+	var roster strings.Builder
+	for _, node := range c.Nodes {
+		fmt.Fprintln(&roster, node.Name, node.Machine.Address)
 	}
+	plan.Roster = writeFile(t, "roster", roster.String())
+	plan.StartFile = writeFile(t, "start", time.Now().Add(3*time.Second).Format(time.RFC3339))
+	return plan
 }
 
 func TestTwoSlicesDriveOneCluster(t *testing.T) {
-	common, folder := startCluster(t), t.TempDir()
-	common.StartFile = filepath.Join(folder, "start")
-	if err := os.WriteFile(common.StartFile, []byte(time.Now().Add(3*time.Second).Format(time.RFC3339)), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	var files []string
+	plan := startCluster(t)
 	var drives sync.WaitGroup
 	for index := range 2 {
-		d := common
-		d.Slice, d.Out = workload.Slice{Index: index, Count: 2}, filepath.Join(folder, strconv.Itoa(index))
-		files = append(files, d.Out)
+		d := &Drive{Plan: plan, Slice: workload.Slice{Index: index, Count: 2}}
 		drives.Go(func() { t.Log(d.Run(t.Context())) })
 	}
 	drives.Wait()
-	for _, o := range must(readOutcomes(files)) {
+	outcomes, _, err := readFolder(plan.Out)
+	if err := errors.Join(err, checkOneRun(must(scenario.Load(plan.Scenario)).Setting, outcomes, nil)); err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range outcomes {
 		// Whether the slices kept their schedule depends on the machine.
 		delete(o.Result.Breaches, tally.Traffic)
 		if o.Result.ViolationCount() > 0 || o.Result.RowsPublished == 0 || o.Result.Numbers(0, tally.Forever).RowsLookedUp == 0 {

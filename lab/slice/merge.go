@@ -2,90 +2,116 @@ package slice
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/machine"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/stage"
 	"github.com/larkfeed/freshet/lab/tally"
 )
 
-// Merge is the command that turns the results of a run's slices into its numbers.
+// Merge is the command that turns the records of a run's slices and nodes into its report.
 type Merge struct {
-	Files      []string      `arg:"" help:"The results of all the slices."`
-	From       time.Duration `default:"30m" help:"Where the measured interval starts, in model time."`
-	To         time.Duration `help:"Where it ends (default: with the run)."`
-	FaultEnded time.Duration `help:"When a fault ended, to report ready_after_s."`
-	Series     time.Duration `placeholder:"STEP" help:"Also give the numbers over time, in steps this long."`
+	Scenario   string        `arg:"" help:"The scenario that was run."`
+	Folder     string        `arg:"" type:"existingdir" help:"Holds what all nodes and slices wrote, at any depth. The report goes there too."`
+	ClockError time.Duration `default:"50ms" help:"The most that any machine's clock was off. It widens the doubt about the budget."`
 }
 
-// summary has the lab's usual fields, but for those that come from the kernel's
-// counters, which slices do not see.
-type summary struct {
-	tally.Numbers
-	ReadyAfter      *float64                    `json:"ready_after_s"`
-	RowsChecked     int64                       `json:"rows_checked"`
-	RowsPublished   int64                       `json:"rows_published"`
-	Violations      int64                       `json:"violations"`
-	FirstViolations []tally.Violation           `json:"first_violations"`
-	Notes           []string                    `json:"notes"`
-	Setting         json.RawMessage             `json:"setting"`
-	Readiness       map[string]*tally.Readiness `json:"readiness"`
-	Series          []tally.Point               `json:"series,omitempty"`
-}
-
-// Run prints the numbers as JSON, and fails on any violation.
+// Run prints the report as JSON, and as a table on standard error. It fails if the run did.
 func (m *Merge) Run() error {
-	outcomes, err := readOutcomes(m.Files)
+	s, err := scenario.Load(m.Scenario)
 	if err != nil {
 		return err
 	}
-	result := tally.NewResult()
+	if _, err := s.Timeline(); err != nil {
+		return err
+	}
+	outcomes, lives, err := readFolder(m.Folder)
+	if err != nil {
+		return err
+	}
+	if err := checkOneRun(s.Setting, outcomes, lives); err != nil {
+		return err
+	}
+	records := stage.Records{Start: outcomes[0].Start, Result: tally.NewResult(), Lives: lives, ClockError: m.ClockError}
 	for _, o := range outcomes {
-		result.Merge(o.Result)
+		records.Result.Merge(o.Result)
+		records.Calls = append(records.Calls, o.Calls...)
 	}
-	s := summary{
-		Numbers:     result.Numbers(m.From, cmp.Or(m.To, tally.Forever)),
-		RowsChecked: result.RowsChecked, RowsPublished: result.RowsPublished,
-		Violations: result.ViolationCount(), FirstViolations: result.Violations,
-		Notes:   []string{"The budget was not checked: slices do not read the links' counters."},
-		Setting: outcomes[0].Setting, Readiness: result.Readiness,
+	report, err := stage.Review(s, records, stage.Options{Out: m.Folder, Progress: io.Discard})
+	if err != nil {
+		return err
 	}
-	if s.RowsLookedUp == 0 {
-		return fmt.Errorf("no row was looked up in the interval from %v: lower --from", m.From)
+	err = errors.Join(report.WriteTable(os.Stderr), report.WriteJSON(os.Stdout))
+	if !report.Passed() {
+		err = errors.Join(err, fmt.Errorf("%s failed", s.Name))
 	}
-	if after, ready := result.ReadyAfter(m.FaultEnded); ready && m.FaultEnded > 0 {
-		s.ReadyAfter = new(after.Seconds())
-	}
-	if m.Series > 0 {
-		s.Series = result.Series(m.Series)
-	}
-	return cmp.Or(json.NewEncoder(os.Stdout).Encode(s), failure(result))
+	return err
 }
 
-// readOutcomes insists on every slice of one run, so that a bad one cannot be left out.
-func readOutcomes(files []string) ([]outcome, error) {
-	outcomes := make([]outcome, len(files))
-	for i, file := range files {
-		text, err := os.ReadFile(file)
+func readFolder(folder string) (outcomes []outcome, lives []*machine.Life, err error) {
+	err = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+		kind := filepath.Ext(path)
+		if err != nil || kind != suffix && kind != machine.Suffix {
+			return err
+		}
+		text, err := os.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		o := &outcomes[i]
-		if err := json.Unmarshal(text, o); err != nil || o.Result == nil {
-			return nil, fmt.Errorf("%s is not a result: give the files that drive --out wrote", file)
+		if kind == suffix {
+			var o outcome
+			if err := json.Unmarshal(text, &o); err != nil || o.Result == nil {
+				return fmt.Errorf("%s is not a slice's result: copy it again", path)
+			}
+			outcomes = append(outcomes, o)
+			return nil
 		}
-		if o.Count != len(files) {
-			return nil, fmt.Errorf("%s is one of %d slices, but %d files are given: give them all", file, o.Count, len(files))
+		life, err := machine.ReadLife(bytes.NewReader(text))
+		if err != nil {
+			return fmt.Errorf("%s is not a node's record: copy it again: %w", path, err)
 		}
-		if !bytes.Equal(o.Setting, outcomes[0].Setting) || o.Start.Sub(outcomes[0].Start).Abs() > time.Second {
-			return nil, fmt.Errorf("%s and %s are of different runs: give all slices the same setting and start", files[0], file)
-		}
-		if slices.ContainsFunc(outcomes[:i], func(other outcome) bool { return other.Index == o.Index }) {
-			return nil, fmt.Errorf("%s repeats slice %d: give each slice once", file, o.Index)
+		lives = append(lives, life)
+		return nil
+	})
+	return outcomes, lives, err
+}
+
+// checkOneRun insists on every slice of one run, so that a bad one cannot be left out.
+func checkOneRun(s scenario.Setting, outcomes []outcome, lives []*machine.Life) error {
+	if len(outcomes) == 0 {
+		return errors.New("there is no slice's result: give them all")
+	}
+	belongs := func(run string, start time.Time) bool {
+		return run == machine.Describe(s) && start.Equal(outcomes[0].Start)
+	}
+	for i, o := range outcomes {
+		switch {
+		case o.Count != len(outcomes):
+			return fmt.Errorf("the run had %d slices, but there are %d results: give them all", o.Count, len(outcomes))
+		case !belongs(o.Run, o.Start) || o.Length < s.Length():
+			return fmt.Errorf("slice %d is of another run: give all parts the same scenario and start", o.Index)
+		case slices.ContainsFunc(outcomes[:i], func(other outcome) bool { return other.Index == o.Index }):
+			return fmt.Errorf("slice %d is there twice: give each once", o.Index)
 		}
 	}
-	return outcomes, nil
+	for i, life := range lives {
+		if !belongs(life.Run, life.Start) {
+			return fmt.Errorf("a record of %s is of another run: give all parts the same scenario and start", life.Node)
+		}
+		if len(life.Usage) > 0 && slices.ContainsFunc(lives[:i], func(other *machine.Life) bool {
+			return other.Node == life.Node && len(other.Usage) > 0 && other.Usage[0] == life.Usage[0]
+		}) {
+			return fmt.Errorf("a record of %s is there twice: give each once", life.Node)
+		}
+	}
+	return nil
 }

@@ -1,41 +1,33 @@
 package slice
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/lab/tally"
-	"github.com/larkfeed/freshet/lab/workload"
+	"github.com/larkfeed/freshet/lab/machine"
+	"github.com/larkfeed/freshet/lab/scenario"
 )
 
 func TestMergeNeedsEverySliceOfOneRun(t *testing.T) {
-	start := time.Now()
-	write := func(index int, seed uint64, start time.Time, broken bool) string {
-		d := Drive{Out: filepath.Join(t.TempDir(), "result"), Slice: workload.Slice{Index: index, Count: 2}, Setting: Setting{Seed: seed}}
-		result := tally.NewResult()
-		result.Observe(tally.Observation{Region: "east"})
-		if broken {
-			result.Violate(tally.Fresh, 0, "too old")
-		}
-		if err := d.write(start, result); (err != nil) != broken {
-			t.Fatal(err)
-		}
-		return d.Out
+	start, setting := time.Now(), scenario.Setting{Seed: 1}
+	slice := func(index int, seed uint64, start time.Time) outcome {
+		return outcome{Index: index, Count: 2, Run: machine.Describe(scenario.Setting{Seed: seed}), Start: start}
 	}
-	first, second := write(0, 1, start, false), write(1, 1, start, false)
-	if _, err := readOutcomes([]string{second, first}); err != nil {
+	first, second := slice(0, 1, start), slice(1, 1, start)
+	life := &machine.Life{Run: first.Run, Start: start, Usage: []machine.Usage{{}}}
+	if err := checkOneRun(setting, []outcome{second, first}, []*machine.Life{life}); err != nil {
 		t.Error(err)
 	}
-	for want, files := range map[string][]string{
-		"give them all": {first},
-		"repeats slice": {first, first},
-		"same setting":  {first, write(1, 2, start, false)},
-		"and start":     {first, write(1, 1, start.Add(time.Minute), false)},
-		"too old":       {first, write(1, 1, start, true)},
+	for want, err := range map[string]error{
+		"give them all":  checkOneRun(setting, []outcome{first}, nil),
+		"give each once": checkOneRun(setting, []outcome{first, first}, nil),
+		"same scenario":  checkOneRun(setting, []outcome{first, slice(1, 2, start)}, nil),
+		"and start":      checkOneRun(setting, []outcome{first, slice(1, 1, start.Add(time.Minute))}, nil),
+		"another run":    checkOneRun(setting, []outcome{first, second}, []*machine.Life{{Run: first.Run}}),
+		"there twice":    checkOneRun(setting, []outcome{first, second}, []*machine.Life{life, life}),
 	} {
-		if err := (&Merge{Files: files}).Run(); err == nil || !strings.Contains(err.Error(), want) {
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}

@@ -102,12 +102,12 @@ func (r *review) wireLines() []report.Line {
 
 func (r *review) memoryLines() (lines []report.Line) {
 	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
-		if len(r.servers[role]) == 0 {
+		if r.count(role) == 0 {
 			continue
 		}
 		line := report.Line{Name: string(role)}
 		for _, s := range r.snapshotsBetween(0, r.to) {
-			line.Points = append(line.Points, report.Point{At: s.at.Seconds(), Value: float64(s.total(role).Resident) / 1e6 / float64(len(r.servers[role]))})
+			line.Points = append(line.Points, report.Point{At: s.at.Seconds(), Value: float64(s.total(role).Resident) / 1e6 / float64(r.count(role))})
 		}
 		lines = append(lines, line)
 	}

@@ -22,8 +22,8 @@ type review struct {
 	from, to time.Duration // the measured model time
 }
 
-func (s *stage) report() *report.Report {
-	r := review{stage: s, result: s.traffic.Result(), figures: report.Figures{}, from: s.WarmUp.Model(s.Setting), to: s.Length()}
+func (s *stage) report(result *tally.Result) *report.Report {
+	r := review{stage: s, result: result, figures: report.Figures{}, from: s.WarmUp.Model(s.Setting), to: s.Length()}
 	numbers := r.result.Numbers(r.from, r.to)
 	r.figures = stalenessFigures(numbers.Figures)
 	maps.Copy(r.figures, s.tombstones)
@@ -74,6 +74,14 @@ func (r *review) set(name string, value float64) {
 	}
 }
 
+// count returns how many servers of a role were watched.
+func (r *review) count(role scenario.Role) int {
+	if len(r.snapshots) == 0 {
+		return 0
+	}
+	return len(r.snapshots[0].usage[role])
+}
+
 func (r *review) snapshotsBetween(from, to time.Duration) []snapshot {
 	return slices.DeleteFunc(slices.Clone(r.snapshots), func(s snapshot) bool { return s.at < from || s.at > to })
 }
@@ -91,7 +99,7 @@ func (r *review) reviewUsage() {
 	if hosts == 0 {
 		return // there is no /proc
 	}
-	copies := float64(len(r.servers[scenario.Host]))
+	copies := float64(r.count(scenario.Host))
 	if r.System == scenario.Freshet {
 		copies /= float64(r.Shards)
 	}
@@ -101,23 +109,23 @@ func (r *review) reviewUsage() {
 	first, last := snapshots[0], snapshots[len(snapshots)-1]
 	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
 		used := last.total(role).CPU - first.total(role).CPU
-		r.set(string(role)+"_cores", used.Seconds()/r.Real(last.at-first.at).Seconds()/float64(len(r.servers[role])))
+		r.set(string(role)+"_cores", used.Seconds()/r.Real(last.at-first.at).Seconds()/float64(r.count(role)))
 	}
 	var rows int
-	for _, c := range r.calls.since(r.start) {
-		if at := r.Model(c.ended.Sub(r.start)); at >= first.at && at < last.at {
-			rows += c.acknowledged
+	for _, c := range r.calls.Since(r.start) {
+		if at := r.Model(c.Ended.Sub(r.start)); at >= first.at && at < last.at {
+			rows += c.Acknowledged
 		}
 	}
 	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))
 }
 
 func (r *review) reviewPublishes() {
-	if stall, resumed := longestStall(r.calls.since(r.start.Add(r.Real(r.from)))); resumed {
+	if stall, resumed := longestStall(r.calls.Since(r.start.Add(r.Real(r.from)))); resumed {
 		r.set("publish_stall_real_s", stall.Seconds())
 	}
-	for _, c := range acknowledgedAlone(r.calls.since(r.start), r.absences, r.Origins) {
-		r.result.Violate(tally.Durable, r.Model(c.ended.Sub(r.start)), fmt.Sprintf("%d rows were acknowledged with fewer than two origin nodes up", c.acknowledged))
+	for _, c := range acknowledgedAlone(r.calls.Since(r.start), r.absences, r.Origins) {
+		r.result.Violate(tally.Durable, r.Model(c.Ended.Sub(r.start)), fmt.Sprintf("%d rows were acknowledged with fewer than two origin nodes up", c.Acknowledged))
 	}
 }
 
@@ -143,16 +151,17 @@ func (r *review) reviewPopulations() {
 
 // reviewLinks checks the budget over the whole run, its warm-up and last checks included.
 func (r *review) reviewLinks() {
-	var peak float64
+	var peak, atMost float64
 	var gap time.Duration
 	for _, link := range r.meter.links() {
 		verdict := window.Check(r.meter.samples[link], r.meter.budgets[link])
-		peak, gap = max(peak, verdict.Peak), max(gap, verdict.LongestGap)
+		peak, atMost, gap = max(peak, verdict.Peak), max(atMost, verdict.AtMost), max(gap, verdict.LongestGap)
 		if err := verdict.Err(); err != nil && r.System == scenario.Freshet {
 			r.result.Violate(tally.Budget, r.Model(verdict.At), fmt.Sprintf("on %s, %v", link, err))
 		}
 	}
 	r.set("budget_peak", peak)
+	r.set("budget_peak_at_most", atMost)
 	r.set("sample_gap_real_s", gap.Seconds())
 	r.set("shaper_drops", float64(r.meter.dropped))
 	r.set("wire_bytes", r.meter.bytes(r.Real(r.from), r.Real(r.to), func(network.Link) bool { return true }))

@@ -21,12 +21,8 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	if err != nil {
 		return err
 	}
-	var tables []cluster.Table
-	for _, table := range options.Workload.Tables {
-		tables = append(tables, cluster.Table{Name: table.Name, Format: table.Format, Dimension: table.Dimension, Dense: table.Dense})
-	}
 	s.cluster, err = cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: tables, Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
+		Setting: s.Setting, Tables: cluster.Tables(options.Workload), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
 		Fillable: s.isFilled, Died: s.nodeDied,
 	})
 	if err != nil {
@@ -46,7 +42,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		publisher, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetPublisher, error) {
 			return traffic.DialPublisher(ctx, origins, writer, from)
 		})
-		return s.calls.watch(publisher), err
+		return s.calls.Watch(publisher), err
 	}
 	if s.traffic, err = traffic.New(options); err != nil {
 		return err

@@ -9,34 +9,35 @@ import (
 	"github.com/larkfeed/freshet/lab/traffic"
 )
 
-// call is one publish, as the trainer saw it.
-type call struct {
-	began, ended       time.Time
-	rows, acknowledged int
+// Call is one publish, as the trainer saw it.
+type Call struct {
+	Began, Ended       time.Time
+	Rows, Acknowledged int
 }
 
-// publishLog records every publish.
-type publishLog struct {
+// PublishLog records every publish.
+type PublishLog struct {
 	mutex sync.Mutex
-	calls []call
+	calls []Call
 }
 
 type watchedPublisher struct {
 	traffic.Publisher
-	log *publishLog
+	log *PublishLog
 }
 
-func (l *publishLog) watch(publisher traffic.Publisher) traffic.Publisher {
+// Watch returns a publisher whose calls are recorded.
+func (l *PublishLog) Watch(publisher traffic.Publisher) traffic.Publisher {
 	return watchedPublisher{publisher, l}
 }
 
 func (w watchedPublisher) Publish(ctx context.Context, table string, writes []traffic.Write) ([]uint64, error) {
-	c := call{began: time.Now(), rows: len(writes)}
+	c := Call{Began: time.Now(), Rows: len(writes)}
 	versions, err := w.Publisher.Publish(ctx, table, writes)
-	c.ended = time.Now()
+	c.Ended = time.Now()
 	for _, version := range versions {
 		if version != 0 {
-			c.acknowledged++
+			c.Acknowledged++
 		}
 	}
 	w.log.mutex.Lock()
@@ -45,27 +46,27 @@ func (w watchedPublisher) Publish(ctx context.Context, table string, writes []tr
 	return versions, err
 }
 
-// since returns the calls that began at a moment or later, in the order that they began.
-func (l *publishLog) since(moment time.Time) []call {
+// Since returns the calls that began at a moment or later, in the order that they began.
+func (l *PublishLog) Since(moment time.Time) []Call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	calls := slices.DeleteFunc(slices.Clone(l.calls), func(c call) bool { return c.began.Before(moment) })
-	slices.SortFunc(calls, func(a, b call) int { return a.began.Compare(b.began) })
+	calls := slices.DeleteFunc(slices.Clone(l.calls), func(c Call) bool { return c.Began.Before(moment) })
+	slices.SortFunc(calls, func(a, b Call) int { return a.Began.Compare(b.Began) })
 	return calls
 }
 
 // longestStall returns the longest that a publish took. One that failed is taken
 // to last until a later one succeeded, and if none did there is no answer.
-func longestStall(calls []call) (longest time.Duration, resumed bool) {
+func longestStall(calls []Call) (longest time.Duration, resumed bool) {
 	var success time.Time
 	for _, c := range slices.Backward(calls) {
-		if c.acknowledged == c.rows {
-			success = c.ended
+		if c.Acknowledged == c.Rows {
+			success = c.Ended
 		}
 		if success.IsZero() {
 			return 0, false
 		}
-		longest = max(longest, c.ended.Sub(c.began), success.Sub(c.began))
+		longest = max(longest, c.Ended.Sub(c.Began), success.Sub(c.Began))
 	}
 	return longest, len(calls) > 0
 }
@@ -78,14 +79,14 @@ type absence struct {
 
 // acknowledgedAlone returns the calls that were acknowledged although, from their
 // beginning to their end, there were not two origin nodes to store them.
-func acknowledgedAlone(calls []call, absences []absence, origins int) []call {
-	return slices.DeleteFunc(slices.Clone(calls), func(c call) bool {
+func acknowledgedAlone(calls []Call, absences []absence, origins int) []Call {
+	return slices.DeleteFunc(slices.Clone(calls), func(c Call) bool {
 		absent := map[string]bool{}
 		for _, a := range absences {
-			if a.from.Before(c.began) && a.to.After(c.ended) {
+			if a.from.Before(c.Began) && a.to.After(c.Ended) {
 				absent[a.node] = true
 			}
 		}
-		return c.acknowledged == 0 || origins-len(absent) >= 2
+		return c.Acknowledged == 0 || origins-len(absent) >= 2
 	})
 }

@@ -36,9 +36,9 @@ type Options struct {
 	Progress    io.Writer // for people
 }
 
-// convergeWithin is the model time that hosts get, once writes stop, to hold the last
+// ConvergeWithin is the model time that hosts get, once writes stop, to hold the last
 // values. The reference budget carries a whole raw model in three quarters of it.
-const convergeWithin = time.Hour
+const ConvergeWithin = time.Hour
 
 // bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together.
 const bytesPerCore = 320e6
@@ -64,7 +64,7 @@ type stage struct {
 	origin  traffic.Reader
 	traffic *traffic.Traffic
 	meter   *meter
-	calls   publishLog
+	calls   PublishLog
 	start   time.Time
 	running atomic.Bool // start is set
 
@@ -96,7 +96,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 			return nil, err
 		}
 	}
-	outcome := st.report()
+	outcome := st.report(st.traffic.Result())
 	return outcome, save(outcome, options.Out)
 }
 
@@ -188,7 +188,7 @@ func (s *stage) finish(ctx context.Context) (err error) {
 		s.note("convergence was not checked: this peer does not promise it in any useful time")
 		return s.traffic.Finish(ctx, s.origin, 0)
 	}
-	if err := s.traffic.Finish(ctx, s.origin, convergeWithin); err != nil {
+	if err := s.traffic.Finish(ctx, s.origin, ConvergeWithin); err != nil {
 		return err
 	}
 	s.tombstones, err = s.watchTombstones(ctx)

@@ -1,0 +1,63 @@
+// Package machine is the lab on one of many real machines. It runs that machine's
+// node, shapes and counts what it sends to other sites, and keeps a record of it.
+//
+// The parts of such a run never talk to each other. They share a scenario, a
+// roster and a time to start, and their records are merged afterwards.
+package machine
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+// Plan holds the flags that all nodes and slices of a run share.
+type Plan struct {
+	Scenario  string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
+	Roster    string `required:"" placeholder:"FILE" help:"A line for each node, like 'origin-1 10.0.0.1:7400'."`
+	StartFile string `required:"" placeholder:"FILE" help:"Will give the run's start as an RFC 3339 time, once the model is loaded."`
+	Out       string `required:"" placeholder:"FOLDER" help:"Where the records go."`
+}
+
+// Load reads the plan's files, and makes its folder.
+func (p Plan) Load() (s *scenario.Scenario, laws *workload.Workload, roster cluster.Roster, err error) {
+	if s, err = scenario.Load(p.Scenario); err != nil {
+		return nil, nil, nil, err
+	}
+	if _, err = s.Timeline(); err != nil {
+		return nil, nil, nil, err
+	}
+	if laws, err = workload.Load(s.Workload); err != nil {
+		return nil, nil, nil, err
+	}
+	if roster, err = cluster.ReadRoster(p.Roster, s.Setting); err != nil {
+		return nil, nil, nil, err
+	}
+	return s, laws, roster, os.MkdirAll(p.Out, 0o755)
+}
+
+// AwaitStart returns the start once it is known. The result is tied to this
+// machine's monotonic clock, so the wall clock may jump afterwards.
+func (p Plan) AwaitStart(ctx context.Context) (time.Time, error) {
+	for {
+		if text, _ := os.ReadFile(p.StartFile); len(text) > 0 {
+			start, err := time.Parse(time.RFC3339, strings.TrimSpace(string(text)))
+			if err != nil {
+				return start, fmt.Errorf("--start-file: write a time like that of `date -Iseconds -d '+30 seconds'`: %w", err)
+			}
+			now := time.Now()
+			return now.Add(start.Sub(now)), nil
+		}
+		select {
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/scenario"
+)
+
+func twoPages(t testing.TB) []byte {
+	r, err := create(t.TempDir(), header{Node: "origin-1", Sites: []string{"east", "west"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.add(-time.Second-1, -time.Second+1, []uint64{5, 0}, 0)
+	err = r.flush(Usage{}, 0)
+	r.add(time.Second-1, time.Second+1, []uint64{7, 1 << 40}, 3)
+	err = errors.Join(err, r.flush(Usage{At: time.Second}, 1), r.close())
+	text, problem := os.ReadFile(r.file.Name())
+	if err := errors.Join(err, problem); err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+func TestARecordSurvivesBeingCutShort(t *testing.T) {
+	text := twoPages(t)
+	life, err := ReadLife(bytes.NewReader(text))
+	if err != nil || life.Deaths != 1 || life.Dropped != 3 || life.Sent["east"][1].Bytes != 7 || life.Sent["west"][1].Bytes != 1<<40 {
+		t.Fatalf("got %+v, %v", life, err)
+	}
+	for i, at := range []time.Duration{-time.Second, time.Second} {
+		if sample := life.Sent["east"][i]; sample.Before >= at || sample.After <= at || sample.After-sample.Before > time.Millisecond {
+			t.Errorf("the reading around %v became %+v", at, sample)
+		}
+	}
+	if life, err = ReadLife(bytes.NewReader(text[:len(text)-3])); err != nil || len(life.Sent["east"]) != 1 {
+		t.Errorf("cut short, got %+v, %v", life, err)
+	}
+}
+
+func FuzzReadLife(f *testing.F) {
+	f.Add(twoPages(f))
+	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = ReadLife(bytes.NewReader(text)) })
+}
+
+func TestTheTwentyGigabyteScenarioIsValid(t *testing.T) {
+	s, err := scenario.Load("twenty-gigabytes.yaml")
+	if err == nil {
+		_, err = s.Timeline()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,63 @@
+package stage
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/machine"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/window"
+)
+
+// life is the record of a node that sends a share of the budget to one site.
+func life(s *scenario.Scenario, node scenario.Node, share float64, from, to time.Duration) *machine.Life {
+	site := scenario.TrainingSite
+	if node.Site == site {
+		site = s.RegionNames()[0]
+	}
+	l := &machine.Life{Node: node.Name, Sent: map[string][]window.Sample{}, Usage: []machine.Usage{{At: from}, {At: to}}}
+	for at := from; at <= to; at += 20 * time.Millisecond {
+		l.Sent[site] = append(l.Sent[site], window.Sample{Before: at, After: at, Bytes: uint64(share * s.Budget() / 8 * (at - from).Seconds())})
+	}
+	return l
+}
+
+func TestReviewJudgesTheMachinesRecords(t *testing.T) {
+	const first, down, last = -time.Second, 30 * time.Second, 61 * time.Second
+	kill := []scenario.Fault{{Do: scenario.Kill, Nodes: scenario.Patterns{scenario.Leader}, At: scenario.Span{Length: down}}}
+	for want, c := range map[string]struct {
+		share  float64 // of the first origin node
+		spans  [][2]time.Duration
+		faults []scenario.Fault
+	}{
+		"":                 {0.3, [][2]time.Duration{{first, down}, {down + time.Second, last}}, kill},
+		"carried at least": {0.45, [][2]time.Duration{{first, last}}, nil},
+		"do not reach":     {0.3, [][2]time.Duration{{first, down}}, nil},
+		"no such fault":    {0.3, [][2]time.Duration{{first, down}, {down + time.Second, last}}, nil},
+		"no record shows":  {0.3, [][2]time.Duration{{first, last}}, kill},
+	} {
+		s, err := scenario.Load("direct")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Regions, s.Speed, s.WarmUp, s.Measure, s.Faults = 1, 1, scenario.Span{}, scenario.Span{Length: time.Minute}, c.faults
+		records := Records{Result: tally.NewResult(), ClockError: 50 * time.Millisecond}
+		for _, span := range c.spans {
+			records.Lives = append(records.Lives, life(s, s.Nodes()[0], c.share, span[0], span[1]))
+		}
+		for _, node := range s.Nodes()[1:] {
+			share := map[scenario.Role]float64{scenario.Origin: 0.3}[node.Role]
+			records.Lives = append(records.Lives, life(s, node, share, first, last))
+		}
+		outcome, err := Review(s, records, Options{Out: t.TempDir(), Progress: io.Discard})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := strings.Join(outcome.Violations, "; "); !strings.Contains(got, want) || outcome.Passed() != (want == "") {
+			t.Errorf("got violations %q, want %q", got, want)
+		}
+	}
+}
