@@ -121,7 +121,11 @@ func TestABudgetChangesWithoutARestart(t *testing.T) {
 }
 
 func TestTheLargestDenseLayerArrivesWhole(t *testing.T) {
-	c := start(t, smallest())
+	// Under the race detector, on two cores, copying this layer stalls nodes for longer
+	// than an election allows. The other tests send smaller layers under it.
+	plan := smallest()
+	plan.Binary = plainBinary
+	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	layer := make([]float32, 64<<20/4)
 	for i := range layer {

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -28,13 +29,16 @@ import (
 const patience = 4 * time.Minute
 
 // binary is the freshet command, with the race detector if the tests have it.
-var binary string
+// plainBinary never has it.
+var binary, plainBinary string
 
 func TestMain(m *testing.M) {
 	folder, err := os.MkdirTemp("", "freshet-e2e-")
 	if err == nil {
 		defer os.RemoveAll(folder)
-		err = build(folder)
+		info, _ := debug.ReadBuildInfo()
+		binary, plainBinary = filepath.Join(folder, "freshet"), filepath.Join(folder, "freshet-plain")
+		err = cmp.Or(build(binary, slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})), build(plainBinary, false))
 	}
 	if err != nil {
 		panic(err)
@@ -44,11 +48,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func build(folder string) error {
-	binary = filepath.Join(folder, "freshet")
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	output, err := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", binary, "../cmd/freshet").CombinedOutput()
+func build(path string, race bool) error {
+	output, err := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", path, "../cmd/freshet").CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("build freshet: %w\n%s", err, output)
 	}
@@ -83,7 +84,7 @@ func start(t *testing.T, plan local.Plan) cluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	plan.Binary, plan.Folder = binary, t.TempDir()
+	plan.Binary, plan.Folder = cmp.Or(plan.Binary, binary), t.TempDir()
 	running, err := local.Start(plan)
 	if err != nil {
 		t.Fatal(err)
