@@ -73,6 +73,7 @@ func load(b *testing.B, p plan) *cluster {
 	c.publisher, err = client.NewPublisher(b.Context(), local.Addresses(c.Origins), "bench")
 	must(b, err)
 	b.Cleanup(func() { c.publisher.Close() })
+	must(b, c.AwaitReady(b.Context()))
 	c.publishAll()
 	c.converge()
 	c.setBudgets(p.budget)
@@ -99,8 +100,14 @@ func (c *cluster) batch(updates []workload.Update) client.Batch {
 	return batch
 }
 
+// publishAll lets the first host keep up, so that no node needs memory for a backlog of the whole model.
 func (c *cluster) publishAll() {
-	const writers, batchRows = 4, 1 << 15
+	const writers, batchRows = 16, 1 << 16
+	host, err := client.DialHost(c.b.Context(), c.Hosts[0].Address)
+	must(c.b, err)
+	defer host.Close()
+	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	defer cancel()
 	var tasks errgroup.Group
 	tasks.SetLimit(writers)
 	for first := 0; first < c.model.Rows(); first += batchRows {
@@ -109,8 +116,17 @@ func (c *cluster) publishAll() {
 			for row := first; row < min(first+batchRows, c.model.Rows()); row++ {
 				updates = append(updates, workload.Update{Row: row, Value: c.model.Value(row)})
 			}
-			_, err := c.publisher.Publish(c.b.Context(), c.batch(updates))
-			return err
+			batch := c.batch(updates)
+			if _, err := c.publisher.Publish(ctx, batch); err != nil {
+				return err
+			}
+			return c.Await(ctx, func() error {
+				rows, err := host.Lookup(ctx, c.table, batch.IDs[:min(len(batch.IDs), 500)])
+				if err == nil && slices.Contains(rows.Found, false) {
+					err = errors.New("the load has not arrived")
+				}
+				return err
+			})
 		})
 	}
 	must(c.b, tasks.Wait())

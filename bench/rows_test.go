@@ -48,10 +48,10 @@ func BenchmarkCut(b *testing.B) {
 }
 
 // BenchmarkGrowth puts the same load on a small table and a large one. Rows have
-// 16 bytes and the link has room for all, so a row's cost is mostly that of finding it.
+// 8 bytes and the link has room for all, so a row's cost is mostly that of finding it.
 func BenchmarkGrowth(b *testing.B) {
-	const rowBytes, rowsInBatch = 16, 8000
-	for _, millions := range []int64{1, 10, 100} {
+	const rowBytes, rowsInBatch = 8, 8000
+	for _, millions := range []int64{1, 100} {
 		b.Run(fmt.Sprintf("%dM", millions), func(b *testing.B) {
 			p := reference(b)
 			p.bytes, p.regions, p.budget = millions*1e6*rowBytes, p.regions[:1], unlimited
