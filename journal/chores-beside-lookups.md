@@ -11,11 +11,11 @@ All figures are from `freshet-lab serve`, with 2,000 lookups a second on a host 
 Reading the code found three long holds of a partition's lock. A lookup touches nearly every partition, so it meets each of them.
 
 - Every five seconds a host added up its sampled lookups in a map, and sorted that, under the lock. It now sorts the samples themselves,
-  outside the lock, and partitions take turns. No quiet round has had a p99 over 0.8 ms since.
+  outside the lock, and partitions take turns. No quiet round on an otherwise idle machine has had a p99 over 0.8 ms since.
 - One message of a comparison had the host scan up to 16,000 rows. To a host it is now about 500.
 - Rows came in blocks of 64 KB, and were saved in runs of 256 KB. They are now 16 and 32 KB.
 
-The smaller messages made `internal/simulation` fail, on a bug that they had only made likely. When two answers arrived between turns, the
+The smaller messages made `internal/simulation` fail, on a bug that they had only made likelier. When two answers arrived between turns, the
 next message asked for ranges out of order. The reply was then refused as malformed, and the session began again, for ever.
 
 ## Then, the scheduler
@@ -33,7 +33,8 @@ the same program on four cores had no such tail, and neither had one that slept.
 | **Sleep 1 ms after each 150 µs** | 1.42 | 1.36 | 1.33 | 2.6 s |
 
 These are two short rounds each, and the quiet p99 itself moved between 0.40 and 0.68 ms. At 1 GB, 300 µs gave 1.31, 1.59 and 1.73.
-So we took 150 µs, and cut a checkpoint's writes from 256 to 64 KB. [docs/serving.md](../docs/serving.md) has the result.
+So we took 150 µs, and cut a checkpoint's writes from 256 to 64 KB. That gave 1.50, 1.55 and 1.25:
+better for the checkpoint, and otherwise no different beyond the noise, while a catch-up takes twice as long again.
 
 We did not try a thread of low priority. It would hold locks that lookups need, and on a full machine it would starve.
 

@@ -3,8 +3,8 @@
 **The problem.** A host should serve twice Redis's rows for each CPU second, in batches of 100. On a quiet machine
 (`freshet-lab serve`, 1 GB, two cores) it served 1.6 to 1.8 times.
 
-**The wrong guess** was gRPC, and we were ready to add a leaner protocol beside it. But a row cost 58 hundredths of a microsecond in batches of 100,
-and still 37 in batches of 5,000, where a call costs next to nothing. The profile agreed: its top lines were the store waiting for memory.
+**The wrong guess** was gRPC, and we were ready to add a leaner protocol beside it. But a row cost 0.58 µs in batches of 100,
+and still 0.37 in batches of 5,000, where a call costs next to nothing. The profile agreed: its top lines were the store waiting for memory.
 
 The cause was in how a batch was split. It was sorted by partition, so that each copy was locked once. With 24 partitions that left four rows
 at a time to prefetch, and 24 turns each of locking, sampling, waiting for the index, waiting for the rows, and reading the clock, which is a system call.
@@ -13,7 +13,7 @@ at a time to prefetch, and 24 turns each of locking, sampling, waiting for the i
 |---|---|
 | Partition by partition (71ad8a8) | 1.83, 1.62, 1.64 |
 | Lock all the partitions that 128 rows touch, prefetch across them, and read the clock once. Sample without a lock. Put rows in huge pages. Do not clear a buffer that is about to be filled (f677f1d) | 1.88, 2.11, 2.05 |
-| Use the slot that the prefetch found, and so search once. Give the client a fixed window, and the host more workers (d03e338) | 2.41, 2.57, 2.19 |
+| Use the slot that the prefetch found, and so search once. Give the client a fixed window, and the host more workers (d03e338) | 2.41, 2.57, 2.19; later 2.35, 1.98, 2.06 |
 
 Each line changed several things at once, so we cannot say what each was worth. We had hoped for more from the second.
 
