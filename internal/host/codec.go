@@ -22,12 +22,16 @@ const (
 	writeBuffer = 256 << 10
 	// requestWindow holds the largest request. Fixing it ends gRPC's probing with pings.
 	requestWindow = 1 << 20
+	// callsPerConnection bounds the lookups and unsent answers that one client can make a
+	// host hold. Past it they wait in the client, whose deadline or hedge then applies.
+	callsPerConnection = 256
 )
 
 func serverOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),
+		grpc.MaxConcurrentStreams(callsPerConnection),
 		grpc.WriteBufferSize(writeBuffer),
 		grpc.StaticStreamWindowSize(requestWindow),
 		grpc.StaticConnWindowSize(requestWindow),

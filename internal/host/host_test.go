@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -23,10 +25,14 @@ import (
 )
 
 func (r *region) dial(address string) freshetv1.LookupServiceClient {
+	return freshetv1.NewLookupServiceClient(r.connect(address))
+}
+
+func (r *region) connect(address string) *grpc.ClientConn {
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	r.check(err)
 	r.Cleanup(func() { connection.Close() })
-	return freshetv1.NewLookupServiceClient(connection)
+	return connection
 }
 
 func (r *region) readyz(address string) int {
@@ -224,4 +230,30 @@ func FuzzParseCursor(f *testing.F) {
 			t.Fatalf("%x was read as %+v", token, at)
 		}
 	})
+}
+
+func TestOneClientCannotPileUpCalls(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(whole)
+	r.startHost(options)
+	health := grpc_health_v1.NewHealthClient(r.connect(options.Listen))
+	call := func(ctx context.Context) error { // a watch stays open until its context ends
+		watch, err := health.Watch(ctx, &grpc_health_v1.HealthCheckRequest{})
+		if err == nil {
+			_, err = watch.Recv()
+		}
+		return err
+	}
+	open, release := context.WithCancel(t.Context())
+	for range callsPerConnection {
+		r.check(call(open))
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := call(brief); status.Code(err) != codes.DeadlineExceeded {
+		t.Errorf("a call over the limit got %v", err)
+	}
+	release()
+	r.check(call(t.Context()))
 }
