@@ -13,8 +13,10 @@ help: ## List the targets
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
+# The simulation is one goroutine, so the race detector would only slow it.
 test: ## Run every test, with the race detector
-	go test -race -timeout 30m ./...
+	go test -race -timeout 30m $$(go list ./... | grep -v /internal/simulation)
+	go test ./internal/simulation
 	go test -tags purego ./internal/coding/... ./internal/weight
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms ## Check format, lint, modules, generated code and other platforms
