@@ -3,8 +3,8 @@ about: A 20 GB model at real speed. Steady state, then an origin leader and a re
 size: 20GB
 speed: 1
 rtt: 80ms
-# So many origin nodes and relays that none needs more than 8 GB of memory or disk.
-origins: 24
+# With so many origin nodes and relays, each should need about 8 GB of memory and of disk.
+origins: 32
 relays: 8
 measure: 90m
 concerned: europe-*
