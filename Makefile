@@ -2,6 +2,8 @@
 # in tools/go.mod and built into bin/.
 
 GENERATED = $(shell find . -name '*.pb.go' | sort)
+# These packages run whole clusters in real time. On two cores they would starve each other.
+CLUSTERS = e2e lab/serving lab/slice lab/stage
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 .PHONY: help build test verify generate format
@@ -15,7 +17,8 @@ build: ## Build the commands into bin/
 
 # The simulation is one goroutine, so the race detector would only slow it.
 test: ## Run every test, with the race detector
-	go test -race -timeout 30m $$(go list ./... | grep -v /internal/simulation)
+	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
+	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
 	go test -tags purego ./internal/coding/... ./internal/weight
 
