@@ -16,6 +16,10 @@ import (
 	"github.com/larkfeed/freshet/internal/leader"
 )
 
+// replacePatience outlasts the few seconds for which a leader takes a silent node to be up.
+// Each leader counts them for itself, so giving up sooner could leave only some groups moved.
+const replacePatience = 10 * time.Second
+
 // Replace moves the seats of an origin node that is gone for good to other origin
 // nodes, preferring successor unless it is empty. It returns once every group has
 // three voters again, and calls progress whenever a group's members change.
@@ -26,7 +30,7 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 		return err
 	}
 	latest := make([]*freshetv1.GroupReplacement, cluster.Groups)
-	for {
+	for began := time.Now(); ; {
 		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.ReplaceResponse, error) {
 			return freshetv1.NewMembershipServiceClient(node).Replace(ctx, &freshetv1.ReplaceRequest{Dead: dead, Successor: successor})
 		})
@@ -41,8 +45,11 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 			}
 		}
 		behind := slices.IndexFunc(latest, func(g *freshetv1.GroupReplacement) bool { return !g.GetWhole() })
-		if err != nil || behind < 0 {
-			return err
+		if behind < 0 {
+			return nil
+		}
+		if err != nil && time.Since(began) > replacePatience {
+			return fmt.Errorf("%w; then run the same command again, since a group that has not moved can stand no other fault", err)
 		}
 		select {
 		case <-ctx.Done():

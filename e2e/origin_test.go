@@ -172,7 +172,8 @@ func TestOneCommandReplacesADeadNode(t *testing.T) {
 	dead.Kill()
 	spare, err := c.AddOrigin()
 	c.must(err)
-	c.await(func() error { _, err := c.command("replace", dead.Name, "--with", spare.Name); return err })
+	_, err = c.command("replace", dead.Name, "--with", spare.Name) // at once, while the others still take it to be up
+	c.must(err)
 
 	c.Origins[1].Kill() // so that every quorum needs the spare
 	c.train(trainer)

@@ -24,3 +24,9 @@ The last two take gigabytes, and run with `go test ./e2e -heavy`.
 
 The end-to-end tests outrun the budget until the backlog shows it. That check is stricter than the count of bytes that it
 replaced, but was met after 0.7 MB where the count asked for 1.5 MB. They now do both.
+
+## `replace` could stop half way
+
+*Found by* the second audit on separate machines, which ran it three seconds after killing the node. Each leader decides for itself when a silent node
+is down, so some groups moved and one refused, and the command gave up. A power loss on a second node then stopped the groups that had not moved, and every host
+refused. Our own test had hidden this by calling the command until it worked. It now waits out the leaders' doubt, and the test calls it once.
