@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func (p *pair) run(t testing.TB, seconds int, tap func(frame []byte) []byte) {
 		p.origin.Tick(p.now)
 		p.relay.Tick(p.now)
 		for _, ends := range [][2]*Peer{{p.toRelay, p.toOrigin}, {p.toOrigin, p.toRelay}} {
-			if err := ends[1].Receive(p.now, tap(ends[0].Next(p.now, nil, math.Inf(1)))); err != nil && !p.forged {
+			if err := ends[1].Receive(p.now, tap(ends[0].Next(p.now, nil, math.Inf(1)))); err != nil && !(p.forged && strings.Contains(err.Error(), "echoes a ping")) {
 				t.Fatal(err)
 			}
 		}
