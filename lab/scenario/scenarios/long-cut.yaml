@@ -1,5 +1,5 @@
 about: Europe is cut off for six hours, in which nearly every row changes. The origin's memory must level off.
-size: 32MB
+size: 128MB # at this speed it needs about 12 cores
 speed: 40
 measure: 500m
 concerned: europe-*
