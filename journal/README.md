@@ -1,0 +1,53 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and what we got wrong.
+
+**The design**
+
+- [What we took from QuickUpdate and Ekko, and what we did not](prior-work.md)
+- [Every session begins by comparing](sessions-begin-by-comparing.md)
+- [Marks travel apart from the frontier](proof-of-freshness.md)
+- [Dropping tombstones without bringing rows back](deletes.md)
+- [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
+- [Rows live in slabs, behind an index in key order](storage.md)
+- [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
+
+**The origin**
+
+- [One log, checkpoints in rounds, and snapshots that are pulled](the-origins-log.md)
+- [A member trusts no disk after a start](rejoining-a-group.md)
+- [Retries, order and fences are decided when an entry is applied](safe-retries.md)
+- [Comparing the origin's members](comparing-the-members.md)
+
+**Freshness for each byte**
+
+- [Counting wire bytes](counting-wire-bytes.md)
+- [Coding a row against its base](delta-coding.md)
+- [Which row goes next](priority-index.md)
+- [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
+- [Routes through other regions](routes.md)
+
+**Cost**
+
+- [Huge pages only once they are full](a-hosts-memory.md)
+- [A host rests between its chores](chores-beside-lookups.md)
+- [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
+- [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
+- [What the origin holds beside its rows](the-origins-memory.md)
+- [What an idle host costs](two-thousand-hosts.md)
+- [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
+- [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
+
+**The lab**
+
+- [The lab's network](the-labs-network.md)
+- [Judging every answer as it arrives](judging-answers.md)
+- [Checking a window with a sampler that stalls](budget-windows.md)
+- [A workload that starves rows](starvation.md)
+- [Separate machines](separate-machines.md)
+
+**Bugs**
+
+- [Bugs in the feed protocol, and what found them](bugs-in-the-feed.md)
+- [Bugs found by reviewing the origin](bugs-in-the-origin.md)
+- [Bugs found by the lab](bugs-found-by-the-lab.md)
