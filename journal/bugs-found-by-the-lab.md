@@ -28,9 +28,10 @@ rested too long between checkpoints. But 287 is three seconds of deletes, and th
 marks: with no new version the last mark is renewed, so it never grows old (287a020). The simulation had
 gone on publishing empty versions. Now it does both.
 
-**Open: `long-cut` misses its limit on memory.** Through a cut of six hours the origin's memory does level off: the mean
+**`long-cut` missed its limit on memory, at 32 MB.** Through a cut of six hours the origin's memory does level off: the mean
 node had 133 MB after one hour, 141 after two and 146 after five and a half. But the largest grew by 2.26 times the 32 MB
 model, and the scenario expects at most 2. That limit was an estimate made before any run, and has not been moved.
+Part of the growth is fixed in size. At the scenario's own 128 MB, on a machine that can keep up, it is 1.46, and the run passes.
 
 ## In the lab
 
@@ -43,4 +44,5 @@ carried a row or two, and it never caught up: 31% of rows were published, and th
 The check for too little traffic failed that run. An earlier `chaos` had passed with the same bug, and was run again (6e08a31).
 
 **Two scenarios were too large for their speed.** At 128 MB the trainer fell 220 real seconds behind in `starvation`, and 23
-in `long-cut`. The lab fails such a run. Both now have 32 MB, with the same faults and limits.
+in `long-cut`. The lab fails such a run. Both were cut to 32 MB, with the same faults and limits. A review did not accept that for `long-cut`,
+whose void run had also lost five bystander hosts. It has its 128 MB back, and on 28 cores it loses none.
