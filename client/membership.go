@@ -56,6 +56,10 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 			return fmt.Errorf("group %d is not yet whole (`freshet status` says why): %w", behind, ctx.Err())
 		case <-time.After(200 * time.Millisecond):
 		}
+		// The successor may be listed only now, and may already lead a group.
+		if newer, err := describeOrigin(ctx, origins, options); err == nil {
+			cluster = newer
+		}
 	}
 }
 

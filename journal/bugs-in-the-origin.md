@@ -30,3 +30,6 @@ replaced, but was met after 0.7 MB where the count asked for 1.5 MB. They now do
 *Found by* the second audit on separate machines, which ran it three seconds after killing the node. Each leader decides for itself when a silent node
 is down, so some groups moved and one refused, and the command gave up. A power loss on a second node then stopped the groups that had not moved, and every host
 refused. Our own test had hidden this by calling the command until it worked. It now waits out the leaders' doubt, and the test calls it once.
+
+The stricter test then showed a second fault. The command read the list of nodes once, so if the successor was listed a moment later and took a
+group's lead, that group was never seen to be whole, and the command hung. It now reads the list in every round.
