@@ -25,7 +25,7 @@ type commands struct {
 	List  listCommand     `cmd:"" help:"List the scenarios."`
 	Build buildCommand    `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
 	Serve serving.Command `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
-	Node  machine.Node    `cmd:"" help:"Run one node of a scenario on this machine, and count its bytes to other sites."`
+	Node  machine.Node    `cmd:"" help:"Run this machine's nodes of a scenario, and count its bytes to other sites."`
 	Drive slice.Drive     `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
 	Merge slice.Merge     `cmd:"" help:"Make the report of a run on separate machines."`
 	Flood flood.Flood     `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`

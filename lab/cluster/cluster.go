@@ -22,10 +22,6 @@ import (
 	"github.com/larkfeed/freshet/lab/scenario"
 )
 
-// crowd is the hosts of a region above which each gets one core, as in a small
-// container. Or each would start threads for all of the machine's.
-const crowd = 100
-
 // Options says what to run, and where.
 type Options struct {
 	Setting scenario.Setting
@@ -109,12 +105,9 @@ func (c *Cluster) add(planned scenario.Node) error {
 	}
 	node.Process = &process.Process{
 		Machine:     machine,
-		Environment: []string{node.Clock.Environment()},
+		Environment: append(Config{Setting: c.options.Setting}.Environment(planned), node.Clock.Environment()),
 		LogPath:     filepath.Join(c.options.Logs, planned.Name+".log"),
 		Died:        func(err error) { c.options.Died(node, err) },
-	}
-	if planned.Role == scenario.Host && c.options.Setting.Shards*c.options.Setting.Copies[planned.Site] > crowd {
-		node.Environment = append(node.Environment, "GOMAXPROCS=1")
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node.Clock.Set(0)

@@ -70,3 +70,15 @@ func (c Config) Command(program string, m Member, data, path string) []string {
 		"--relay", strings.Join(c.Roster.Of(scenario.Relay, m.Site).Addresses(), ","),
 		"--listen", m.Address)
 }
+
+// crowd is the hosts of a region above which each gets one core, as in a small
+// container. Or each would start threads for all of the machine's.
+const crowd = 100
+
+// Environment returns the variables that a node is started with.
+func (c Config) Environment(node scenario.Node) []string {
+	if node.Role == scenario.Host && c.Setting.Shards*c.Setting.Copies[node.Site] > crowd {
+		return []string{"GOMAXPROCS=1"}
+	}
+	return nil
+}

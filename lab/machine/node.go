@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/process"
@@ -23,17 +25,23 @@ const (
 	usageEvery  = time.Second
 )
 
-// Node is the command that runs one node. The server lives no longer than this
-// process, so it sends nothing unwatched. After a loss of power, run it again.
+// Node is the command that runs one machine's nodes. They live no longer than this
+// process, so they send nothing unwatched. After a loss of power, run it again.
 type Node struct {
 	Plan
-	Name    string `required:"" help:"This machine's node, by its name in the roster."`
-	Freshet string `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
-	Data    string `required:"" placeholder:"FOLDER" help:"Where the node keeps its data."`
+	Name    scenario.Patterns `required:"" help:"This machine's node, by its name in the roster, or several of one site, such as 'europe-host-*'."`
+	Freshet string            `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
+	Data    string            `required:"" placeholder:"FOLDER" help:"Where the nodes keep their data, each in a folder of its name."`
 
-	self   cluster.Member
-	config cluster.Config
-	server *process.Process
+	config  cluster.Config
+	servers []*server
+}
+
+// server is one of the machine's nodes.
+type server struct {
+	cluster.Member
+	*process.Process
+	record *recorder
 	deaths atomic.Int64
 }
 
@@ -43,9 +51,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	if err := n.prepare(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.server.Stop()) }()
+	defer func() { err = errors.Join(err, n.stop()) }()
 	if _, err := os.Stat(n.StartFile); err != nil {
-		if err := errors.Join(n.config.Write(n.configPath()), n.server.Start()); err != nil {
+		if err := n.start(); err != nil {
 			return err
 		}
 	}
@@ -59,44 +67,91 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, uplink.Close()) }()
-	record, err := create(n.Out, header{Node: n.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites})
-	if err != nil {
-		return err
+	for _, s := range n.servers {
+		if s.record, err = create(n.Out, header{Node: s.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites}); err != nil {
+			return err
+		}
+		sites = nil // the bytes are the machine's, so only the first record has them
 	}
-	defer func() { err = errors.Join(err, record.close()) }()
 	n.lowerBudgets()
-	if err := errors.Join(n.config.Write(n.configPath()), n.server.Start()); err != nil {
+	if err := n.start(); err != nil {
 		return err
 	}
 	slog.Info("recording", "start", start)
-	return n.watch(ctx, uplink, record, start)
+	return n.watch(ctx, uplink, start)
 }
 
-func (n *Node) configPath() string { return filepath.Join(n.Out, n.Name+".yaml") }
+func (n *Node) configPath() string { return filepath.Join(n.Out, n.servers[0].Name+".yaml") }
 
 func (n *Node) prepare() error {
 	s, laws, roster, err := n.Load()
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(roster, func(m cluster.Member) bool { return m.Name == n.Name })
-	if i < 0 {
-		return fmt.Errorf("--name %s: use a name from %s", n.Name, n.Roster)
+	n.config = cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws), Roster: roster}
+	members, err := sharing(roster, n.Name)
+	if err != nil {
+		return fmt.Errorf("--name: in %s, %w", n.Roster, err)
 	}
-	n.self, n.config = roster[i], cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws), Roster: roster}
-	if slices.ContainsFunc(roster, func(m cluster.Member) bool { return m != n.self && ip(m).Equal(ip(n.self)) }) {
-		return fmt.Errorf("%s has two nodes on %s, whose bytes would count twice: give each a machine", n.Roster, ip(n.self))
-	}
-	n.server = &process.Process{
-		Machine: network.Here(n.self.Site, n.self.Address),
-		Command: n.config.Command(n.Freshet, n.self, n.Data, n.configPath()),
-		LogPath: filepath.Join(n.Out, n.Name+".log"),
-		Died: func(err error) {
-			n.deaths.Add(1)
-			slog.Error("the node ended by itself", "cause", err)
-		},
+	for _, member := range members {
+		s := &server{Member: member}
+		n.servers = append(n.servers, s)
+		s.Process = &process.Process{
+			Machine:     network.Here(member.Site, member.Address),
+			Command:     n.config.Command(n.Freshet, member, filepath.Join(n.Data, member.Name), n.configPath()),
+			Environment: n.config.Environment(member.Node),
+			LogPath:     filepath.Join(n.Out, member.Name+".log"),
+			Died: func(err error) {
+				s.deaths.Add(1)
+				slog.Error("a node ended by itself", "node", member.Name, "cause", err)
+			},
+		}
 	}
 	return nil
+}
+
+// sharing returns the named members. They must be all those of one machine, whose
+// bytes would otherwise count twice, and of one site.
+func sharing(roster cluster.Roster, names scenario.Patterns) (cluster.Roster, error) {
+	members := slices.DeleteFunc(slices.Clone(roster), func(m cluster.Member) bool { return !names.Match(m.Name) })
+	if len(members) == 0 {
+		return nil, fmt.Errorf("no node is called %s: use a name from there", names)
+	}
+	first := members[0]
+	for _, m := range roster {
+		if here := ip(m).Equal(ip(first)); here != names.Match(m.Name) {
+			return nil, fmt.Errorf("%s is on %s and %s on %s: name all of one machine's nodes, and no others", first.Name, ip(first), m.Name, ip(m))
+		} else if here && m.Site != first.Site {
+			return nil, fmt.Errorf("%s and %s share a machine: give each site its own", first.Name, m.Name)
+		}
+	}
+	return members, nil
+}
+
+// start writes the configuration, and starts the nodes that are not running.
+func (n *Node) start() error {
+	if err := n.config.Write(n.configPath()); err != nil {
+		return err
+	}
+	return n.each((*server).Start)
+}
+
+func (n *Node) stop() error {
+	return n.each(func(s *server) error {
+		if s.record == nil {
+			return s.Stop()
+		}
+		return errors.Join(s.Stop(), s.record.close())
+	})
+}
+
+// each does something to all the nodes at once.
+func (n *Node) each(do func(*server) error) error {
+	var all errgroup.Group
+	for _, s := range n.servers {
+		all.Go(func() error { return do(s) })
+	}
+	return all.Wait()
 }
 
 func ip(m cluster.Member) net.IP {
@@ -107,12 +162,12 @@ func ip(m cluster.Member) net.IP {
 // linkedSites lists the sites that this one has a link to, and the machines of each.
 func (n *Node) linkedSites() (sites []string, addresses [][]net.IP) {
 	for _, link := range n.config.Setting.Links() {
-		if link.From != n.self.Site {
+		if link.From != n.servers[0].Site {
 			continue
 		}
 		var machines []net.IP
 		for _, member := range n.config.Roster {
-			if member.Site == link.To {
+			if member.Site == link.To && !slices.ContainsFunc(machines, ip(member).Equal) {
 				machines = append(machines, ip(member))
 			}
 		}
@@ -133,13 +188,13 @@ func (n *Node) lowerBudgets() {
 }
 
 // watch leaves the disk and /proc to this goroutine, so that they delay no reading.
-func (n *Node) watch(ctx context.Context, uplink network.Uplink, record *recorder, start time.Time) error {
+func (n *Node) watch(ctx context.Context, uplink network.Uplink, start time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended := make(chan error, 1)
 	go func() {
 		ended <- uplink.Watch(ctx, sampleEvery, func(before, after time.Time, offered []uint64, dropped uint64) {
-			record.add(before.Sub(start), after.Sub(start), offered, dropped)
+			n.servers[0].record.add(before.Sub(start), after.Sub(start), offered, dropped)
 		})
 	}()
 	for ticks := time.Tick(usageEvery); ; {
@@ -148,9 +203,11 @@ func (n *Node) watch(ctx context.Context, uplink network.Uplink, record *recorde
 			return err
 		case <-ticks:
 		}
-		if err := record.flush(Usage{At: time.Since(start), Usage: n.server.Usage()}, n.deaths.Load()); err != nil {
-			cancel()
-			return errors.Join(err, <-ended)
+		for _, s := range n.servers {
+			if err := s.record.flush(Usage{At: time.Since(start), Usage: s.Usage()}, s.deaths.Load()); err != nil {
+				cancel()
+				return errors.Join(err, <-ended)
+			}
 		}
 	}
 }

@@ -89,7 +89,10 @@ func (r *recorder) flush(usage Usage, deaths int64) error {
 	r.page.Readings = nil
 	r.mutex.Unlock()
 	full.Usage, full.Deaths = usage, deaths
-	return errors.Join(r.encoder.Encode(full), r.file.Sync())
+	if err := r.encoder.Encode(full); err != nil || len(r.offered) == 0 {
+		return err // a machine may have hundreds of records without bytes
+	}
+	return r.file.Sync()
 }
 
 func (r *recorder) close() error { return r.file.Close() }

@@ -79,7 +79,9 @@ func (s *stage) checkLives(lives map[string][]*machine.Life) {
 				continue
 			}
 			down := s.Model(end(own[i-1]))
-			s.note("%s was down from %v to %v; what it sent in its last real second was not counted", node.Name, down.Round(time.Second), s.Model(life.Usage[0].At).Round(time.Second))
+			if len(life.Sent) > 0 {
+				s.note("%s was down from %v to %v; what it sent in its last real second was not counted", node.Name, down.Round(time.Second), s.Model(life.Usage[0].At).Round(time.Second))
+			}
 			if fault, planned := s.killOf(node, down); planned {
 				made[fault] = true
 			} else {
@@ -88,11 +90,13 @@ func (s *stage) checkLives(lives map[string][]*machine.Life) {
 		}
 	}
 	for i, e := range s.events {
-		if e.kind == scenario.Kill && !made[i] {
+		if kills(e.kind) && !made[i] {
 			violate(tally.Traffic, e.began, "no record shows the fault %s", e.what)
 		}
 	}
 }
+
+func kills(kind scenario.Kind) bool { return kind == scenario.Kill || kind.Destroys() }
 
 func end(life *machine.Life) time.Duration { return life.Usage[len(life.Usage)-1].At }
 
@@ -100,7 +104,7 @@ func end(life *machine.Life) time.Duration { return life.Usage[len(life.Usage)-1
 func (s *stage) killOf(node scenario.Node, at time.Duration) (int, bool) {
 	for i, fault := range s.Faults {
 		aimed := fault.Nodes.Match(node.Name) || node.Role == scenario.Origin && fault.Nodes.Match(scenario.Leader)
-		if fault.Do == scenario.Kill && aimed && s.Real(at-s.events[i].began).Abs() <= faultTolerance {
+		if kills(fault.Do) && aimed && s.Real(at-s.events[i].began).Abs() <= faultTolerance {
 			return i, true
 		}
 	}

@@ -1,6 +1,6 @@
 about: >-
   Each region has 504 hosts. The origin, the links and the readers should not notice: compare with
-  --shards 4 --copies 2. The links have room to spare, so that more bytes would show. It needs 16 cores and 32 GB.
+  fleet-few. The links have room to spare, so that more bytes would show. It needs 16 cores and 32 GB.
 size: 64MB
 speed: 2
 budget_scale: 8
