@@ -1,12 +1,15 @@
 # Needs Go, and a C compiler for the race detector. The other tools are pinned
-# in tools/go.mod and built into bin/.
+# in tools/go.mod and built into bin/. Tests also need Python 3.11 or later, whose
+# packages are pinned in python/requirements and installed into .venv/.
 
 GENERATED = $(shell find . -name '*.pb.go' | sort)
 # These packages run whole clusters in real time. On two cores they would starve each other.
 CLUSTERS = e2e lab/serving lab/slice lab/stage
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
+INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
-.PHONY: help build test verify generate format
+.PHONY: help build test verify generate format pin
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms
 
 help: ## List the targets
@@ -30,6 +33,10 @@ generate: bin/.tools ## Regenerate Go code from the .proto files
 format: bin/.tools ## Format Go and .proto files
 	gofmt -w .
 	bin/buf format --write
+
+pin: .venv/bin/uv ## Pin the Python packages that tests use, after a change to python/pyproject.toml
+	cd python && $(PIN) --group test -o requirements/test.txt
+	cd python && $(PIN) --group torchrec --extra example -c requirements/test.txt --no-emit-package fbgemm-gpu -o requirements/torch.txt
 
 verify-format: bin/.tools
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run 'make format' for: $$unformatted"; exit 1; }
@@ -59,4 +66,16 @@ verify-platforms:
 
 bin/.tools: tools/go.mod tools/go.sum
 	GOBIN=$(CURDIR)/bin go -C tools install tool
+	@touch $@
+
+.venv/bin/uv:
+	python3 -m venv .venv
+	.venv/bin/pip install --quiet uv==0.14.0
+
+.venv/.test: python/requirements/test.txt python/pyproject.toml | .venv/bin/uv
+	$(INSTALL) --requirements $< --editable python
+	@touch $@
+
+.venv/.torch: python/requirements/torch.txt .venv/.test
+	$(INSTALL) --requirements $<
 	@touch $@

@@ -1,0 +1,1 @@
+"""Publish embedding rows to a Freshet cluster, and look them up."""
