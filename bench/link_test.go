@@ -96,7 +96,7 @@ func (r *linkRig) add(ctx context.Context, self replica.Identity, senders int) (
 	listener, err := machine.Listen()
 	must(r.b, err)
 	options := replica.Options{
-		Self: self, Partitions: linkPartitions, Target: 10 * time.Minute, Delta: true, BaseMemory: 8 << 30,
+		Self: self, Partitions: linkPartitions, Target: 10 * time.Minute, Delta: true, FeedMemory: 8 << 30,
 		Relays: func(partition.ID) []string { return []string{self.Name, "absent"} },
 		Route:  func(partition.ID, route.View) route.Choice { return route.Choice{Site: outward.From} },
 	}

@@ -33,7 +33,7 @@ func BenchmarkSteady(b *testing.B) {
 // quarter of the model's size allowed for bases.
 func BenchmarkCut(b *testing.B) {
 	p := reference(b)
-	p.settings = fmt.Sprintf("feeds: {base_memory: %dMB}", *size/4)
+	p.settings = fmt.Sprintf("feeds: {memory: %dMB}", *size/4)
 	c := load(b, p)
 	c.run(10*time.Minute, func() {})
 	signal := func(signal syscall.Signal) {

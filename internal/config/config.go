@@ -36,7 +36,7 @@ type Staleness struct{ Target, Bound time.Duration }
 type Feeds struct {
 	Policy     priority.Policy
 	Delta      bool  // code rows against the value that the receiver holds
-	BaseMemory int64 // bytes that one node may spend on such values
+	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
 }
 

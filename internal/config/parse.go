@@ -20,7 +20,6 @@ const (
 	defaultGroups     = 6
 	defaultTarget     = 10 * time.Minute
 	defaultBound      = 15 * time.Minute
-	defaultBaseMemory = 8 << 30
 	defaultAuditEvery = time.Hour
 )
 
@@ -90,11 +89,11 @@ func parseStaleness(f field) Staleness {
 }
 
 func parseFeeds(f field) Feeds {
-	fields := f.section("policy", "coding", "base_memory", "audit_every")
+	fields := f.section("policy", "coding", "memory", "audit_every")
 	return Feeds{
 		Policy:     optional(fields["policy"], priority.Priority, priority.ParsePolicy),
 		Delta:      optional(fields["coding"], true, either("delta", "raw")),
-		BaseMemory: optional(fields["base_memory"], defaultBaseMemory, parseSize),
+		Memory:     optional(fields["memory"], 0, parseSize),
 		AuditEvery: optional(fields["audit_every"], defaultAuditEvery, parseDuration),
 	}
 }

@@ -58,7 +58,7 @@ func parseBound(text string) (time.Duration, error) {
 
 func parseSize(text string) (int64, error) {
 	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
+	if err != nil || size == 0 || size > math.MaxInt64 {
 		return 0, fmt.Errorf("%q is not a size: write it like 512MiB or 16GB", text)
 	}
 	return int64(size), nil

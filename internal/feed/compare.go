@@ -98,11 +98,10 @@ func (c *comparison) sum(f *Feed, table *rowset.Table, keys row.Range) (sum uint
 
 // belief returns what the receiver is believed to hold of a row.
 func (c *comparison) belief(f *Feed, ref priority.Ref, current row.Row) holding {
-	ticket, waiting := f.backlog.find(ref)
-	if !waiting {
+	entry, lacked := f.lacking(ref)
+	if !lacked {
 		return c.holding(current)
 	}
-	entry := f.backlog.at(ticket)
 	belief := c.holding(row.Row{Key: current.Key, Version: entry.held, Value: f.partition.bases.value(ref.Table, entry.base)})
 	belief.deleted = entry.heldDeleted
 	return belief
@@ -195,7 +194,7 @@ func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, curre
 // audited is correct for an audit. That runs while rows flow, so the listing
 // may be out of date, and the most it can do is to send a row again.
 func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
-	if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.at(ticket).base == 0 {
+	if entry, lacked := f.lacking(ref); lacked && entry.base == 0 {
 		c.unseen = max(c.unseen, current.Version)
 		return false
 	}

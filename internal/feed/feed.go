@@ -11,7 +11,7 @@ import (
 )
 
 // Feed is a partition's belief about one receiver: that it holds what the
-// partition holds, but for the backlog. A feed may outlive its sessions, and
+// partition holds, but for the backlog and the spill. A feed may outlive its sessions, and
 // so keep its bases and deadlines through a cut.
 //
 // Invariant: each entry of the backlog is in the queue or in layers, unless
@@ -19,8 +19,11 @@ import (
 type Feed struct {
 	partition *Partition
 	backlog   backlog
-	queue     priority.Queue
-	policy    priority.Policy
+	spill     spill
+	// reserved is how many tickets the feed is charged for.
+	reserved priority.Ticket
+	queue    priority.Queue
+	policy   priority.Policy
 	// standby: the queue is empty, and is filled from the backlog when a session opens.
 	// That spares the origin's followers the cost of ordering rows that they will not send.
 	standby bool
@@ -67,7 +70,9 @@ func (f *Feed) StandBy() {
 // receiver that until now was fed by the other's.
 func (f *Feed) Imitate(other *Feed) {
 	for _, entry := range other.backlog.from(0) {
-		f.adopt(entry)
+		if f.admits(entry.ref) {
+			f.adopt(entry)
+		}
 	}
 }
 
@@ -84,18 +89,28 @@ func (f *Feed) Close() {
 	for _, entry := range f.backlog.from(0) {
 		f.partition.bases.release(entry.ref.Table, entry.base)
 	}
-	f.backlog, f.sender = backlog{}, nil
+	f.backlog, f.spill, f.sender = backlog{}, spill{}, nil
 	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
 }
 
 // Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
-func (f *Feed) Backlog() (rows int, bytes int64) { return f.backlog.rows, f.backlog.bytes }
+func (f *Feed) Backlog() (rows int, bytes int64) {
+	return f.backlog.rows + f.spill.rows, f.backlog.bytes + f.spill.bytes
+}
 
 // BacklogBelow returns how many rows the receiver may have lacked since before a version.
-func (f *Feed) BacklogBelow(version row.Version) int { return f.backlog.floors.Below(version) }
+func (f *Feed) BacklogBelow(version row.Version) int {
+	rows := f.backlog.floors.Below(version)
+	if f.spill.lowest() < version {
+		rows += f.spill.rows
+	}
+	return rows
+}
 
 // Frontier returns the version up to which the receiver is believed to hold every change.
-func (f *Feed) Frontier() row.Version { return f.backlog.floors.Lowest(f.partition.Rows.Frontier) }
+func (f *Feed) Frontier() row.Version {
+	return f.backlog.floors.Lowest(min(f.partition.Rows.Frontier, f.spill.lowest()))
+}
 
 // change is one write, on its way past all of a partition's feeds.
 type change struct {
@@ -121,6 +136,13 @@ func (f *Feed) record(c *change) {
 	}
 	ticket, waiting := f.backlog.find(c.ref)
 	if !waiting {
+		if f.spill.has(c.ref) {
+			return
+		}
+		if !f.admits(c.ref) {
+			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
+			return
+		}
 		entry := lack{
 			ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
 			bytes: uint32(rawBytes(c.new)),
@@ -178,14 +200,14 @@ func (f *Feed) measure(c *change, from base) priority.Item {
 	return item
 }
 
+const keyAndVersionBytes = 10
+
 // rawBytes is about what a row costs with no base.
-func rawBytes(r row.Row) int {
-	const keyAndVersion = 10
-	return keyAndVersion + len(r.Value)
-}
+func rawBytes(r row.Row) int { return keyAndVersionBytes + len(r.Value) }
 
 func (f *Feed) add(entry lack) priority.Ticket {
 	ticket := f.backlog.add(entry)
+	f.reserve(ticket)
 	if f.partition.table(entry.ref).ID().Dense() {
 		f.layers = append(f.layers, ticket)
 	}
@@ -203,6 +225,9 @@ func (f *Feed) schedule(now time.Duration, ticket priority.Ticket, item priority
 func (f *Feed) forget(ref priority.Ref) {
 	ticket, waiting := f.backlog.find(ref)
 	if !waiting {
+		if f.spill.has(ref) {
+			f.spill.remove(ref, f.spilledBytes(ref))
+		}
 		return
 	}
 	if f.partition.table(ref).ID().Dense() {
@@ -235,14 +260,25 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	if floor >= current.Version {
 		return
 	}
+	if !f.admits(ref) {
+		f.spill.add(ref, floor, f.spilledBytes(ref))
+		return
+	}
 	// A floor above held rests on this receiver's frontier. Recording it as held
 	// makes a receiver with a lower one differ in its comparison, and lose it.
-	ticket := f.add(lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
-	f.schedule(now, ticket, priority.Item{Ref: ref, Born: f.born(floor), Bytes: rawBytes(current)})
+	f.enter(now, lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
+}
+
+// enter adds and queues a row that has no base.
+func (f *Feed) enter(now time.Duration, entry lack) {
+	item := priority.Item{Ref: entry.ref, Born: f.born(entry.floor), Bytes: rawBytes(f.partition.row(entry.ref))}
+	f.schedule(now, f.add(entry), item)
 }
 
 // catchUp corrects a belief that is older than the receiver's own frontier.
 func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
+	// Of spilled rows we know no more than this, and the comparison then has nothing to correct.
+	f.spill.ahead, f.spill.behind = frontier, frontier
 	if f.backlog.floors.Lowest(frontier) == frontier {
 		return
 	}

@@ -23,13 +23,18 @@ type Partition struct {
 	Mended int
 
 	planner *priority.Planner
+	account account
 	bases   bases
 	feeds   []*Feed
 }
 
-// NewPartition wraps a set of rows. The bases of its feeds are charged to memory.
+// NewPartition wraps a set of rows. What its feeds keep is charged to memory.
 func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priority.Planner, memory *Memory) *Partition {
-	return &Partition{Rows: rows, Timeline: timeline, planner: planner, bases: bases{memory: memory}}
+	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, account: account{memory: memory}}
+	p.bases.account = &p.account
+	memory.partitions.Add(1)
+	p.Settle()
+	return p
 }
 
 // SetWeight says how much a table's staleness counts.
@@ -134,6 +139,8 @@ func (p *Partition) Close() {
 		feed.Close()
 	}
 	p.bases.close()
+	p.account.set(0, 0)
+	p.account.memory.partitions.Add(-1)
 	p.Rows.Close()
 }
 

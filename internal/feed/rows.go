@@ -20,6 +20,7 @@ type Scratch struct {
 // appendRows takes a message's worth of rows off the queue, and appends a block for each table.
 func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	f := s.feed
+	f.recall(now, min(pace.Bytes, maxBlockBytes))
 	chosen := scratch.chosen[:0]
 	for bytes, raw := 0, 0; bytes < pace.Bytes && raw < maxBlockBytes; {
 		ticket, more := f.queue.Pop(now, pace.BytesPerSecond)

@@ -30,7 +30,7 @@ var deltaTable = row.NewTable("items", row.FP16, 128)
 
 func newDeltaPair(t *testing.T) deltaPair {
 	empty := func() *Partition {
-		p := NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(time.Minute, 0), &Memory{Limit: 1 << 30})
+		p := NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(time.Minute, 0), &Memory{Fixed: 1 << 30})
 		t.Cleanup(p.Close)
 		return p
 	}

@@ -172,7 +172,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 
 // Idle reports whether the receiver has been sent all that this copy holds.
 func (s *Sender) Idle() bool {
-	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows == 0
+	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0
 }
 
 // HasNews reports whether a Progress now would be the first to say drained or restored.

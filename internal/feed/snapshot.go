@@ -9,6 +9,7 @@ import (
 // An origin saves its backlogs after its rows, so that even if all members
 // restart, a region's waiting rows keep their bases and floors. Each entry is a
 // fact about a row's history, and so stays true however late it was copied.
+// Spilled rows are not saved: the next comparison finds them.
 
 // savedBytes is about the size of one Lacks message.
 const savedBytes = 128 << 10
@@ -46,6 +47,9 @@ func (f *Feed) LoadBacklog(saved []*wire.Lack) {
 		entry := lack{ref: refOf(table, slot), floor: row.Version(each.Floor), held: row.Version(each.Held), heldDeleted: each.HeldDeleted}
 		// If the row was saved before the change that is lacked, replaying the log will record that.
 		if _, twice := f.backlog.find(entry.ref); !present || twice || table.Row(slot).Version <= max(entry.floor, entry.held) {
+			continue
+		}
+		if !f.admits(entry.ref) {
 			continue
 		}
 		if f.delta {

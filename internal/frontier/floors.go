@@ -47,6 +47,9 @@ func (f *Floors) Lowest(limit row.Version) row.Version {
 	return min(f.lowest[0], limit)
 }
 
+// Len returns how many floors are remembered.
+func (f *Floors) Len() int { return len(f.lowest) }
+
 // Below counts the rows whose floor is under limit, at a cost of one step for each such floor.
 func (f *Floors) Below(limit row.Version) int { return f.below(limit, 0) }
 

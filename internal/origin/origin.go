@@ -120,7 +120,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, log *slog.Logger) *ori
 		Bound:      cluster.Staleness.Bound,
 		Policy:     cluster.Feeds.Policy,
 		Delta:      cluster.Feeds.Delta,
-		BaseMemory: cluster.Feeds.BaseMemory,
+		FeedMemory: cluster.Feeds.Memory,
 		Regions:    cluster.RegionNames(),
 		Log:        log,
 	})

@@ -115,7 +115,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			Bound:      cluster.Staleness.Bound,
 			Policy:     cluster.Feeds.Policy,
 			Delta:      cluster.Feeds.Delta,
-			BaseMemory: cluster.Feeds.BaseMemory,
+			FeedMemory: cluster.Feeds.Memory,
 			Relays:     holders,
 			Route: func(p partition.ID, view route.View) route.Choice {
 				return r.plan.Load().Choose(r.region.Name, p, view)

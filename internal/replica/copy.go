@@ -127,6 +127,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		c.subscribeToRelays(now, peers)
 	}
 	c.sweepTombstones(now)
+	c.settle(now)
 }
 
 // disconnect forgets all that involves a peer.

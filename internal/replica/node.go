@@ -57,10 +57,10 @@ type Options struct {
 	// A change should arrive within Target, and must within Bound. A Bound of zero is none.
 	Target, Bound time.Duration
 
-	// Policy and Delta say how feeds send across sites. BaseMemory limits their bases.
+	// Policy and Delta say how feeds send across sites. FeedMemory is feed.Memory's Fixed.
 	Policy     priority.Policy
 	Delta      bool
-	BaseMemory int64
+	FeedMemory int64
 
 	// Regions, on an origin, lists the sites that it has a link to.
 	Regions []string
@@ -93,7 +93,7 @@ type Node struct {
 func New(options Options) *Node {
 	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
-	n.memory.Limit = options.BaseMemory
+	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&offer{})
 	return n
 }

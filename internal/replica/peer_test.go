@@ -31,7 +31,7 @@ type pair struct {
 }
 
 func newPair(t testing.TB) *pair {
-	options := Options{Partitions: 1, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, BaseMemory: 1 << 20}
+	options := Options{Partitions: 1, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, FeedMemory: 1 << 20}
 	origin, relay := options, options
 	origin.Self, origin.Regions = Identity{Name: "origin", Site: "home", Role: Origin, Incarnation: 1}, []string{"east"}
 	relay.Self = Identity{Name: "relay", Site: "east", Role: Relay, Incarnation: 2}

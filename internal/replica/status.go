@@ -11,8 +11,8 @@ import (
 type Status struct {
 	Copies []CopyStatus
 	Peers  []PeerStatus
-	// BaseBytes is the memory spent on bases.
-	BaseBytes int64
+	// FeedBytes is the memory that feeds take, out of FeedLimit. BaseBytes of it holds bases.
+	FeedBytes, FeedLimit, BaseBytes int64
 }
 
 // CopyStatus is one partition's copy.
@@ -22,7 +22,7 @@ type CopyStatus struct {
 	// Age is the frontier's proved age, or UnknownAge.
 	Age              time.Duration
 	Rows, Tombstones int
-	Bytes            int64
+	Bytes, BaseBytes int64
 	// NotReady is why a relay's or host's copy would refuse, or nil.
 	NotReady error
 	// Leading: an origin's copy feeds the regions.
@@ -42,6 +42,8 @@ type FeedStatus struct {
 	Age          time.Duration
 	BacklogRows  int
 	BacklogBytes int64
+	// SpilledRows are those of the backlog that had no room in the feeds' memory.
+	SpilledRows int
 	// OverdueRows are those of a session's backlog that have missed the target, or have never arrived.
 	OverdueRows int
 	// Comparing: the session is still finding out what the receiver lacks.
@@ -58,9 +60,11 @@ type PeerStatus struct {
 
 // Status describes the node.
 func (n *Node) Status(now time.Duration) Status {
-	status := Status{BaseBytes: n.memory.Used()}
+	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
 	for c := range n.held {
-		status.Copies = append(status.Copies, c.Status(now))
+		held := c.Status(now)
+		status.Copies = append(status.Copies, held)
+		status.BaseBytes += held.BaseBytes
 	}
 	for _, p := range n.connected() {
 		p.mu.Lock()
@@ -77,7 +81,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	frontier := c.partition.Rows.Frontier
 	status := CopyStatus{
 		Partition: c.id, Frontier: frontier, Age: c.age(now, frontier),
-		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended,
+		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended, BaseBytes: c.partition.BaseBytes(),
 	}
 	status.Rows, status.Tombstones, status.Bytes = c.partition.Rows.Size()
 	if c.options.Self.Role != Origin {
@@ -89,7 +93,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	for _, out := range c.outbound {
 		feed := FeedStatus{
 			Site: out.peer.remote.Site, Receiver: out.peer.remote.Name, Age: c.age(now, out.feed.Frontier()),
-			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(),
+			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(), SpilledRows: out.feed.Spilled(),
 		}
 		feed.BacklogRows, feed.BacklogBytes = out.feed.Backlog()
 		feed.OverdueRows = out.feed.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
@@ -97,7 +101,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	}
 	for _, region := range c.regions {
 		if region.session == nil {
-			feed := FeedStatus{Site: region.site, Age: c.age(now, region.feed.Frontier())}
+			feed := FeedStatus{Site: region.site, Age: c.age(now, region.feed.Frontier()), SpilledRows: region.feed.Spilled()}
 			feed.BacklogRows, feed.BacklogBytes = region.feed.Backlog()
 			status.Feeds = append(status.Feeds, feed)
 		}

@@ -20,6 +20,8 @@ type upkeep struct {
 	// still is the frontier, as sweeps have found it since stillSince.
 	still      row.Version
 	stillSince time.Duration
+
+	nextSettle time.Duration
 }
 
 // Saved says that the last snapshot, which had this frontier, is durable.
@@ -39,6 +41,14 @@ func (c *Copy) Unsaved() (changed, held int64) {
 		changed = max(changed, 1) // a tombstone may be waiting for the frontier alone to be saved
 	}
 	return changed, held
+}
+
+func (c *Copy) settle(now time.Duration) {
+	const settlesPerTarget = 50
+	if now >= c.nextSettle {
+		c.nextSettle = now + c.options.Target/settlesPerTarget
+		c.partition.Settle()
+	}
 }
 
 // sweptRows is about how many rows a sweep looks at in one tick.

@@ -17,6 +17,8 @@ var (
 	tombstonesMetric = metric("tombstones", "Deleted rows that are still remembered.")
 	bytesMetric      = metric("row_memory_bytes", "Memory that holds rows and their index.")
 	basesMetric      = metric("base_memory_bytes", "Memory that holds old values to code against.")
+	feedsMetric      = metric("feed_memory_bytes", "Memory that feeds take for the rows that wait, bases included.")
+	feedsLimitMetric = metric("feed_memory_limit_bytes", "The most that feeds may take: feeds.memory.")
 	ageMetric        = metric("frontier_age_seconds", "The age of the node's oldest frontier; +Inf while one has no proof.")
 	partitionsMetric = metric("partitions", "Partitions held.")
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
@@ -25,6 +27,7 @@ var (
 
 	backlogRowsMetric  = metric("backlog_rows", "Rows that this node has yet to send to a site.", "to")
 	backlogBytesMetric = metric("backlog_bytes", "About how many bytes the backlog will take.", "to")
+	spilledMetric      = metric("spilled_rows", "Rows of the backlog that had no room in feeds.memory, and will go without a base.", "to")
 	overdueMetric      = metric("backlog_overdue_rows", "Rows of the backlog that have missed the target.", "to")
 )
 
@@ -40,6 +43,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric,
 	} {
 		out <- description
 	}
@@ -68,6 +72,8 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge(tombstonesMetric, float64(total.Tombstones))
 	gauge(bytesMetric, float64(total.Bytes))
 	gauge(basesMetric, float64(state.BaseBytes))
+	gauge(feedsMetric, float64(state.FeedBytes))
+	gauge(feedsLimitMetric, float64(state.FeedLimit))
 	gauge(ageMetric, age)
 	gauge(partitionsMetric, float64(len(state.Copies)))
 	gauge(notReadyMetric, notReady)
@@ -76,6 +82,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	for site, backlog := range backlogs(state.Copies) {
 		gauge(backlogRowsMetric, float64(backlog.BacklogRows), site)
 		gauge(backlogBytesMetric, float64(backlog.BacklogBytes), site)
+		gauge(spilledMetric, float64(backlog.SpilledRows), site)
 		gauge(overdueMetric, float64(backlog.OverdueRows), site)
 	}
 }
@@ -89,6 +96,7 @@ func backlogs(copies []replica.CopyStatus) map[string]replica.FeedStatus {
 			if held.Leading || feed.Receiver != "" {
 				sum.BacklogRows += feed.BacklogRows
 				sum.BacklogBytes += feed.BacklogBytes
+				sum.SpilledRows += feed.SpilledRows
 				sum.OverdueRows += feed.OverdueRows
 			}
 			sums[feed.Site] = sum

@@ -7,7 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePage = 2 << 20
+const (
+	hugePage = 2 << 20
+
+	protection = unix.PROT_READ | unix.PROT_WRITE
+	flags      = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+)
 
 // toHugePage returns the offset of the first byte at which a huge page can begin.
 func toHugePage(mapping []byte) int {
@@ -16,12 +21,27 @@ func toHugePage(mapping []byte) int {
 
 // mapZeros reserves address space. Like make, it panics if there is none.
 func mapZeros(size int) []byte {
-	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	mapping, err := unix.Mmap(-1, 0, size, protection, flags)
 	if err != nil {
 		panic(fmt.Sprintf("store: cannot map %d bytes: %v; check ulimit -v and vm.overcommit_memory", size, err))
 	}
 	keepSmall(mapping)
 	return mapping
+}
+
+// zeroFrom replaces the end of a mapping with zeros that take no memory.
+func zeroFrom(mapping []byte, offset int) {
+	page := unix.Getpagesize()
+	whole := min((offset+page-1)/page*page, len(mapping))
+	clear(mapping[offset:whole])
+	rest := mapping[whole:]
+	if len(rest) == 0 {
+		return
+	}
+	if _, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&rest[0]), uintptr(len(rest)), protection, flags|unix.MAP_FIXED); err != nil {
+		panic("store: remap: " + err.Error())
+	}
+	keepSmall(rest)
 }
 
 func unmap(mapping []byte) {

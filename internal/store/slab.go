@@ -30,6 +30,8 @@ type Slab struct {
 	// chunks[c] holds the records whose number is c bits long.
 	chunks   [][]byte
 	mappings [][]byte
+	// marks[c] is how things stood once chunks[c] had been made.
+	marks []mark
 	// spare is what no chunk uses yet of the last mapping.
 	spare []byte
 	// gathered is where the last mapping's huge pages end.
@@ -37,6 +39,11 @@ type Slab struct {
 	// issued is how many numbers were ever handed out.
 	issued   uint32
 	nextFree uint32
+}
+
+type mark struct {
+	mappings int
+	spare    []byte
 }
 
 // NewSlab returns an empty slab. Close returns its memory.
@@ -57,6 +64,7 @@ func (s *Slab) Allocate() uint32 {
 	}
 	if bits.Len32(s.issued) == len(s.chunks) {
 		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
+		s.marks = append(s.marks, mark{len(s.mappings), s.spare})
 	}
 	s.issued++
 	s.gather()
@@ -71,10 +79,41 @@ func (s *Slab) gather() {
 		return
 	}
 	mapping := s.mappings[len(s.mappings)-1]
-	unissued := (1<<(len(s.chunks)-1) - int(s.issued)) * s.stride
-	for filled := len(mapping) - len(s.spare) - unissued; s.gathered+hugePage <= filled; s.gathered += hugePage {
+	for filled := s.filled(); s.gathered+hugePage <= filled; s.gathered += hugePage {
 		makeHuge(mapping[s.gathered:][:hugePage])
 	}
+}
+
+// filled returns how many bytes of the last mapping hold records.
+func (s *Slab) filled() int {
+	unissued := (1<<(len(s.chunks)-1) - int(s.issued)) * s.stride
+	return len(s.mappings[len(s.mappings)-1]) - len(s.spare) - unissued
+}
+
+// Len returns a number above that of every record.
+func (s *Slab) Len() uint32 { return s.issued }
+
+// Truncate forgets the records from end on, and returns their memory. Free must never have been called.
+func (s *Slab) Truncate(end uint32) {
+	if end == 0 {
+		s.Close()
+		return
+	}
+	chunks := bits.Len32(end-1) + 1
+	last := s.marks[chunks-1]
+	for _, mapping := range s.mappings[last.mappings:] {
+		unmap(mapping)
+	}
+	s.chunks, s.marks, s.issued = s.chunks[:chunks], s.marks[:chunks], end
+	s.mappings, s.spare = s.mappings[:last.mappings], last.spare
+	if len(s.mappings) == 0 {
+		clear(s.chunks[chunks-1][(int(end)-1<<(chunks-1)>>1)*s.stride:])
+		return
+	}
+	mapping, filled := s.mappings[len(s.mappings)-1], s.filled()
+	zeroFrom(mapping, filled)
+	first := toHugePage(mapping)
+	s.gathered = first + max(filled-first, 0)/hugePage*hugePage
 }
 
 // Free makes a record available to Allocate. Its memory stays with the slab.

@@ -27,3 +27,25 @@ func TestOnlyFullStretchesBecomeHugePages(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedSlabsKeepTheRestAndGrowAgainWithZeros(t *testing.T) {
+	for _, width := range []int{4, 257, 5000} {
+		slab := NewSlab(width)
+		for _, end := range []uint32{20000, 16385, 16384, 9000, 100, 3, 1, 0} {
+			for slab.Len() < 20001 {
+				number := slab.Allocate()
+				record := slab.At(number)
+				if record[0]|record[width-1] != 0 {
+					t.Fatalf("width %d: record %d came back used", width, number)
+				}
+				record[0], record[width-1] = byte(number), 1
+			}
+			slab.Truncate(end)
+			for number := range end {
+				if record := slab.At(number); record[0] != byte(number) || record[width-1] != 1 {
+					t.Fatalf("width %d: truncating at %d changed record %d", width, end, number)
+				}
+			}
+		}
+	}
+}

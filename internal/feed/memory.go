@@ -1,0 +1,95 @@
+package feed
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/larkfeed/freshet/internal/priority"
+)
+
+// Memory limits what all of a node's feeds keep of the rows that their receivers
+// lack: entries, places in queues, and bases. Past it, rows are spilled.
+//
+// A partition is charged for the room that it has made, used or not, since that
+// is what is resident. Growth is charged at once, and the rest by [Partition.Settle].
+type Memory struct {
+	// Fixed is the limit. Zero makes that the size of the node's rows, or leastDefault if that is more.
+	Fixed int64
+
+	used, rows, partitions atomic.Int64
+}
+
+const (
+	leastDefault = 8 << 30
+
+	// entryBytes is the most that a waiting row takes in one feed, with the collector's
+	// tenth. A follower is charged for a place in a queue too, since it may come to lead.
+	entryBytes = (int64(unsafe.Sizeof(lack{})) + mapBytes + queueBytes) * 11 / 10
+	queueBytes = 36
+	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
+	mapBytes = 28
+	// goMapBytes is about what a floor, or a row that the receiver is ahead in, takes.
+	goMapBytes = 48
+)
+
+// Limit returns the bytes that may be spent.
+func (m *Memory) Limit() int64 {
+	if m.Fixed > 0 {
+		return m.Fixed
+	}
+	return max(leastDefault, m.rows.Load())
+}
+
+// Used returns the bytes now spent.
+func (m *Memory) Used() int64 { return m.used.Load() }
+
+// account is one partition's part of a Memory.
+type account struct {
+	memory     *Memory
+	used, rows int64
+}
+
+func (a *account) free() int64 { return a.memory.Limit() - a.memory.Used() }
+
+func (a *account) charge(bytes int64) {
+	a.used += bytes
+	a.memory.used.Add(bytes)
+}
+
+func (a *account) set(used, rows int64) {
+	a.charge(used - a.used)
+	a.memory.rows.Add(rows - a.rows)
+	a.rows = rows
+}
+
+// hasRoom reports whether a feed may hold so many entries. They may take no more
+// than the partition's part of what is still free. So a region that is cut off stops
+// short of the limit, and leaves room for the shorter backlogs of the others. Switches
+// share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
+func (f *Feed) hasRoom(entries int) bool {
+	a := &f.partition.account
+	return int64(entries)*entryBytes*a.memory.partitions.Load() <= a.free()
+}
+
+// reserve charges for the room that a ticket needs.
+func (f *Feed) reserve(ticket priority.Ticket) {
+	if ticket >= f.reserved {
+		end := f.backlog.tickets.end()
+		f.partition.account.charge(int64(end-f.reserved) * entryBytes)
+		f.reserved = end
+	}
+}
+
+// Settle gives back the room that has fallen out of use. Call it now and then.
+func (p *Partition) Settle() {
+	used := p.bases.shrink()
+	for _, f := range p.feeds {
+		f.reserved = f.backlog.tickets.end()
+		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
+	}
+	_, _, rows := p.Rows.Size()
+	p.account.set(used, rows)
+}
+
+// BaseBytes returns the size of the bases that are in use.
+func (p *Partition) BaseBytes() int64 { return p.bases.bytes }
