@@ -172,7 +172,7 @@ func (h *host) hold(ctx context.Context) error {
 	tasks.Go(func() error { return held.Run(ctx) })
 	tasks.Go(func() error { h.directory.follow(ctx); return nil })
 	tasks.Go(func() error {
-		status.ReportHost(ctx, held.Monitored(h.directory.Trouble), h.options.Shard, h.ready)
+		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.ready)
 		return nil
 	})
 	return tasks.Wait()

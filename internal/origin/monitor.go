@@ -12,8 +12,20 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/port"
+	"github.com/larkfeed/freshet/internal/status"
 	"github.com/larkfeed/freshet/internal/status/report"
 )
+
+// newMonitor registers the operator's calls and the gauges of health with the port.
+func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
+	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.watcher.Refusal}
+	monitor := status.NewOrigin(node,
+		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+	limits := o.watcher.Current().Staleness
+	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
+	return monitor
+}
 
 // reportGroups tells the monitor about the groups in which this node has a seat.
 func (o *origin) reportGroups() (groups []*report.Group) {

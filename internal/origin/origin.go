@@ -157,9 +157,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
 	others := &siblings{connections: map[string]*grpc.ClientConn{}}
 	defer others.close()
-	monitor := status.NewOrigin(
-		status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.watcher.Refusal},
-		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+	monitor := o.newMonitor(listener, others)
 	listener.Ready = o.ready
 
 	// The node outlives ctx by as long as it takes to pass on its groups.

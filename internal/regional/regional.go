@@ -76,12 +76,15 @@ func (n *Node) Close() error {
 	return n.Cache.Close()
 }
 
-// Monitored returns the node as its monitor sees it. Trouble is the role's own, beside the disk's.
-func (n *Node) Monitored(trouble func() error) status.Node {
-	return status.Node{
+// Monitor exports the node's health, and returns the node as its monitor sees it.
+// Trouble is the role's own, beside the disk's. Call it once, after the port's Ready is set.
+func (n *Node) Monitor(trouble func() error) status.Node {
+	node := status.Node{
 		Self: n.options.Replica.Self, Replica: n.Replica, Exchange: n.Exchange,
 		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble()) },
 	}
+	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Target, n.options.Replica.Bound, n.options.Port.Ready)...)
+	return node
 }
 
 // Ready returns why the node cannot vouch for all of its rows, or nil.

@@ -77,8 +77,9 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	senders := len(r.region.Relays)
 	r.node.Exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
 	r.apply(r.watcher.Current())
-	r.monitor = status.NewRelay(r.node.Monitored(r.watcher.Refusal), r.watcher.Current().Partitions)
 	listener.Ready = r.node.Ready
+	r.monitor = status.NewRelay(r.node.Monitor(r.watcher.Refusal), r.watcher.Current().Partitions)
+	listener.Metrics.MustRegister(r.monitor.Gauge())
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -26,13 +26,14 @@ func newHoldings(partitions int) holdings {
 	return all
 }
 
-func (all holdings) add(relay *report.Relay) {
+// add takes a report, whose ages have since grown by older.
+func (all holdings) add(relay *report.Relay, older int32) {
 	for i := range min(len(relay.Partitions), len(relay.Ages), len(relay.Rows), len(relay.Served)) {
 		if int(relay.Partitions[i]) >= len(all) {
 			continue
 		}
 		h := &all[relay.Partitions[i]]
-		if age := relay.Ages[i]; age >= 0 && (h.age == unknownAge || age < h.age) {
+		if age := relay.Ages[i] + older; relay.Ages[i] >= 0 && (h.age == unknownAge || age < h.age) {
 			h.age = age
 		}
 		h.rows = max(h.rows, relay.Rows[i])

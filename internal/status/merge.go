@@ -9,7 +9,10 @@
 package status
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -30,6 +33,7 @@ type merger struct {
 	cluster *config.Config
 	origins map[string]*report.ReportResponse // by name
 	relays  map[string]*report.Relay          // by name
+	silent  map[string]*report.Relay          // the last report of each, by name
 	senders map[string][]*report.Sender       // by site
 	status  *freshetv1.StatusResponse
 }
@@ -39,6 +43,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 		cluster: cluster,
 		origins: map[string]*report.ReportResponse{},
 		relays:  newestRelays(reports),
+		silent:  newestOf(reports, (*report.ReportResponse).GetSilentRelays),
 		senders: map[string][]*report.Sender{},
 		status: &freshetv1.StatusResponse{
 			Cluster: cluster.Cluster,
@@ -79,7 +84,12 @@ func (m *merger) addSender(site string, sender *report.Sender) {
 func (m *merger) addOrigins() {
 	for _, node := range m.cluster.Origin.Nodes {
 		up := m.origins[node.Name] != nil
-		m.status.Origins = append(m.status.Origins, &freshetv1.OriginStatus{Name: node.Name, Address: node.Address, Up: up})
+		cut := m.cutOffFrom(m.origins[node.Name])
+		m.status.Origins = append(m.status.Origins, &freshetv1.OriginStatus{Name: node.Name, Address: node.Address, Up: up, CutOffFrom: cut})
+		if len(cut) > 0 {
+			m.warn(originCutOff, node.Name, "hears no relay of %s, though other origin nodes do: check its network, and that relays can reach %s",
+				strings.Join(cut, ", "), node.Address)
+		}
 		if !up {
 			m.warn(originDown, node.Name, "does not answer at %s: start it, for its groups cannot lose another member", node.Address)
 		}
@@ -153,16 +163,38 @@ func (m *merger) addRegion(configured config.Region) {
 		}
 		region.RelaysUp++
 		addHostCounts(hosts, relay.Hosts)
-		held.add(relay)
+		addUnready(region, relay.Hosts)
+		held.add(relay, 0)
 	}
-	region.HostsReady, region.Hosts = hosts.Ready, hosts.Ready+hosts.NotReady.Count+hosts.Lost.Count
+	region.HostsReady, region.Hosts = hosts.Ready, hosts.Ready+notReady(hosts).Count+hosts.Lost.Count
 	region.FrontierAge, region.Rows = held.age(), held.rows()
+	if region.RelaysUp == 0 {
+		region.Silence = m.silence(configured)
+	}
 	m.addBacklog(region)
 	m.status.Regions = append(m.status.Regions, region)
 
 	if m.warnOfRelays(region, silent); region.RelaysUp > 0 {
 		m.warnOfAge(region)
 		m.warnOfHosts(region, held.unserved(), hosts)
+	}
+}
+
+// addUnready adds one relay's hosts to a region's, keeping the causes in order.
+func addUnready(region *freshetv1.RegionStatus, hosts *report.HostCounts) {
+	add := func(cause freshetv1.UnreadyCause, some *report.Trouble) {
+		i, found := slices.BinarySearchFunc(region.Unready, cause, func(u *freshetv1.UnreadyHosts, c freshetv1.UnreadyCause) int { return cmp.Compare(u.Cause, c) })
+		if !found {
+			region.Unready = slices.Insert(region.Unready, i, &freshetv1.UnreadyHosts{Cause: cause})
+		}
+		region.Unready[i].Count += some.Count
+		region.Unready[i].Examples = append(region.Unready[i].Examples, some.Example)
+	}
+	if hosts.GetLost().GetCount() > 0 {
+		add(freshetv1.UnreadyCause_UNREADY_CAUSE_GONE, hosts.Lost)
+	}
+	for _, some := range hosts.GetNotReady() {
+		add(some.Cause, some)
 	}
 }
 

@@ -159,6 +159,26 @@ func TestARelaysReportDoesNotGrowWithItsHosts(t *testing.T) {
 	}
 }
 
+func TestHostsThatAreNotReadyAreCountedByCause(t *testing.T) {
+	s := newScene(2000)
+	refuse := func(name, relay string, refusal error) {
+		host := s.hosts[name]
+		host.CountedBy, host.Refusal, host.Cause = relay, textOf(refusal), causeOf(refusal)
+	}
+	refuse("h1", "r1", &replica.NotReady{Reason: replica.Restoring})
+	refuse("h2", "r1", &replica.NotReady{Reason: replica.Stale, Age: time.Hour})
+	refuse("h3", "r1", &replica.NotReady{Reason: replica.Stale, Age: time.Hour})
+	refuse("h4", "r2", &replica.NotReady{Reason: replica.Stale, Age: replica.UnknownAge})
+	want := []*freshetv1.UnreadyHosts{
+		{Cause: freshetv1.UnreadyCause_UNREADY_CAUSE_STALE, Count: 3,
+			Examples: []string{"h2: partition 0 may be 1h0m0s stale", "h4: partition 0 has no proof of freshness yet"}},
+		{Cause: freshetv1.UnreadyCause_UNREADY_CAUSE_CATCHING_UP, Count: 1, Examples: []string{"h1: partition 0 is catching up after a start"}},
+	}
+	if got := s.status(t).Regions[0].Unready; !slices.EqualFunc(got, want, func(a, b *freshetv1.UnreadyHosts) bool { return proto.Equal(a, b) }) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestAHostThatGoesIsMissedForAWhile(t *testing.T) {
 	s, relay := newScene(2), newTestRelay("r1")
 	relay.observe(0, s.state())

@@ -26,6 +26,8 @@ type Origin struct {
 	node    Node
 	options OriginOptions
 	sender  atomic.Pointer[report.Sender]
+	started time.Duration
+	relays  hearing
 }
 
 // OriginOptions is what only an origin node can tell its monitor.
@@ -41,7 +43,7 @@ type OriginOptions struct {
 
 // NewOrigin returns a monitor whose services are registered with server.
 func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *Origin {
-	o := &Origin{node: node, options: options}
+	o := &Origin{node: node, options: options, started: clock.Now()}
 	o.sender.Store(&report.Sender{Name: node.Self.Name})
 	freshetv1.RegisterOperatorServiceServer(server, o)
 	report.RegisterReportServiceServer(server, o)
@@ -51,18 +53,18 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 // Run watches the node's links until ctx ends.
 func (o *Origin) Run(ctx context.Context) {
 	links := gauges{}
-	o.node.watch(ctx, func(now time.Duration, state replica.Status) { o.sender.Store(o.node.observeSender(now, state, links)) })
+	o.node.watch(ctx, func(now time.Duration, state replica.Status) {
+		o.sender.Store(o.node.observeSender(now, state, links))
+		o.relays.hear(now, state.Peers)
+	})
 }
 
 // Report tells another origin node what this one knows.
 func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportResponse, error) {
-	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups()}
-	for _, peer := range o.node.Replica.Status(clock.Now()).Peers {
-		if said := (&report.Relay{}); receive(peer, replica.Relay, said) && said.Sender.GetName() == peer.Name {
-			said.HeardAgo = inAgeUnits(peer.ReportAge)
-			response.Relays = append(response.Relays, said)
-		}
-	}
+	now := clock.Now()
+	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
+	o.relays.hear(now, o.node.Replica.Status(now).Peers)
+	response.Relays, response.SilentRelays = o.relays.reports(now)
 	return response, nil
 }
 

@@ -30,7 +30,9 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 	})
 	printTable(w, "ORIGIN NODE\tADDRESS\tSTATE\tLEADS GROUPS", s.Origins, func(o *freshetv1.OriginStatus) string {
 		state := "down"
-		if o.Up {
+		if len(o.CutOffFrom) > 0 {
+			state = "cut off"
+		} else if o.Up {
 			state = "up"
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", o.Name, o.Address, state, groupsLed(s.Groups, o.Name))

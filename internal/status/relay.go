@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -17,6 +18,7 @@ type Relay struct {
 	partitions int
 	links      gauges
 	audits     auditLog
+	unserved   atomic.Int64
 
 	mutex sync.Mutex // guards hosts
 	hosts roster
@@ -55,11 +57,16 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 
 	said := &report.Relay{Audits: r.audits.observe(now, state.Copies), Hosts: r.hosts.count(now, r.node.Self.Name)}
 	served := r.hosts.served(now, r.partitions)
+	var unserved int64
 	for _, held := range state.Copies {
 		said.Partitions = append(said.Partitions, uint32(held.Partition))
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
 		said.Served = append(said.Served, served[held.Partition])
+		if !served[held.Partition] {
+			unserved++
+		}
 	}
+	r.unserved.Store(unserved)
 	return said
 }

@@ -65,7 +65,7 @@ func (r roster) count(now time.Duration, relay string) *report.HostCounts {
 		if m.report.Refusal == "" {
 			counts.Ready++
 		} else {
-			addTrouble(counts.NotReady, one(": "+m.report.Refusal))
+			addTrouble(ofCause(counts, m.report.Cause), one(": "+m.report.Refusal))
 		}
 		if m.report.Trouble != "" {
 			addTrouble(counts.Troubled, one(": "+m.report.Trouble))
@@ -93,12 +93,38 @@ func (r roster) served(now time.Duration, partitions int) []bool {
 }
 
 func newHostCounts() *report.HostCounts {
-	return &report.HostCounts{NotReady: &report.Trouble{}, Lost: &report.Trouble{}, Troubled: &report.Trouble{}, Audits: &report.Audits{}}
+	return &report.HostCounts{Lost: &report.Trouble{}, Troubled: &report.Trouble{}, Audits: &report.Audits{}}
+}
+
+// ofCause finds or adds the entry for a cause. Unknown causes share one, so that no host can make the report grow.
+func ofCause(counts *report.HostCounts, cause freshetv1.UnreadyCause) *report.Trouble {
+	if _, known := freshetv1.UnreadyCause_name[int32(cause)]; !known {
+		cause = freshetv1.UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
+	}
+	for _, entry := range counts.NotReady {
+		if entry.Cause == cause {
+			return entry
+		}
+	}
+	entry := &report.Trouble{Cause: cause}
+	counts.NotReady = append(counts.NotReady, entry)
+	return entry
+}
+
+// notReady sums over the causes.
+func notReady(counts *report.HostCounts) *report.Trouble {
+	sum := &report.Trouble{}
+	for _, entry := range counts.GetNotReady() {
+		addTrouble(sum, entry)
+	}
+	return sum
 }
 
 func addHostCounts(sum, more *report.HostCounts) {
 	sum.Ready += more.GetReady()
-	addTrouble(sum.NotReady, more.GetNotReady())
+	for _, some := range more.GetNotReady() {
+		addTrouble(ofCause(sum, some.Cause), some)
+	}
 	addTrouble(sum.Lost, more.GetLost())
 	addTrouble(sum.Troubled, more.GetTroubled())
 }

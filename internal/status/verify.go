@@ -62,9 +62,13 @@ func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*fresh
 
 // newestRelays picks, by name, the report of each relay that was heard last.
 func newestRelays(reports []*report.ReportResponse) map[string]*report.Relay {
+	return newestOf(reports, (*report.ReportResponse).GetRelays)
+}
+
+func newestOf(reports []*report.ReportResponse, relays func(*report.ReportResponse) []*report.Relay) map[string]*report.Relay {
 	newest := map[string]*report.Relay{}
 	for _, origin := range reports {
-		for _, relay := range origin.Relays {
+		for _, relay := range relays(origin) {
 			if name := relay.Sender.GetName(); newest[name] == nil || relay.HeardAgo < newest[name].HeardAgo {
 				newest[name] = relay
 			}
@@ -124,7 +128,7 @@ func auditOutcome(cluster *config.Config, before, after map[string]*report.Relay
 			hosts, span := relay.GetHosts(), span-time.Duration(relay.GetHeardAgo())*ageUnit
 			audit := &freshetv1.Audit{
 				Relay:           node.Name,
-				Hosts:           hosts.GetReady() + hosts.GetNotReady().GetCount(),
+				Hosts:           hosts.GetReady() + notReady(hosts).Count,
 				Complete:        auditedWithin(relay.GetAudits(), span) && auditedWithin(hosts.GetAudits(), span),
 				RelayRowsMended: mended(old.GetAudits(), relay.GetAudits()),
 				HostRowsMended:  mended(old.GetHosts().GetAudits(), hosts.GetAudits()),

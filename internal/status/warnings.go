@@ -23,6 +23,7 @@ const (
 
 var (
 	originDown     = problem{"origin_down", warning}
+	originCutOff   = problem{"origin_cut_off", warning}
 	memberWaiting  = problem{"member_waiting", warning}
 	memberOutvoted = problem{"member_outvoted", warning}
 	membersDiffer  = problem{"members_differ", critical}
@@ -77,8 +78,14 @@ func (m *merger) warnOfRelays(region *freshetv1.RegionStatus, silent []string) {
 		return
 	}
 	text := "no relay is reporting: start them, or check the link"
-	if bound := m.cluster.Staleness.Bound; bound > 0 {
+	switch bound, age := m.cluster.Staleness.Bound, region.Silence.GetWorstAge().AsDuration(); {
+	case bound == 0:
+	case age == 0:
 		text += fmt.Sprintf(". Without new rows its hosts refuse lookups within %s: be ready to move its traffic", roughly(bound))
+	case age < bound:
+		text += fmt.Sprintf(". Its hosts could begin to refuse lookups in %s: be ready to move its traffic", roughly(bound-age))
+	default:
+		text += ". Unless rows reach it by another link, its hosts are refusing lookups: move its traffic"
 	}
 	m.warn(regionSilent, region.Name, "%s", text)
 }
@@ -106,7 +113,7 @@ func (m *merger) warnOfAge(region *freshetv1.RegionStatus) {
 }
 
 func (m *merger) warnOfHosts(region *freshetv1.RegionStatus, unserved int, hosts *report.HostCounts) {
-	notReady, lost, troubled := hosts.NotReady, hosts.Lost, hosts.Troubled
+	notReady, lost, troubled := notReady(hosts), hosts.Lost, hosts.Troubled
 	if unserved > 0 {
 		text := "lookups of their rows fail"
 		if region.Hosts == 0 {

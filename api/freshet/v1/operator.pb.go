@@ -22,6 +22,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type UnreadyCause int32
+
+const (
+	UnreadyCause_UNREADY_CAUSE_UNSPECIFIED UnreadyCause = 0
+	// It has not reported lately. After ten minutes it is taken to have been retired.
+	UnreadyCause_UNREADY_CAUSE_GONE UnreadyCause = 1
+	// It cannot prove that it is within the bound.
+	UnreadyCause_UNREADY_CAUSE_STALE UnreadyCause = 2
+	// It may still lack rows that it served before its last start.
+	UnreadyCause_UNREADY_CAUSE_CATCHING_UP UnreadyCause = 3
+	// It is starting or stopping.
+	UnreadyCause_UNREADY_CAUSE_IN_TRANSITION UnreadyCause = 4
+)
+
+// Enum value maps for UnreadyCause.
+var (
+	UnreadyCause_name = map[int32]string{
+		0: "UNREADY_CAUSE_UNSPECIFIED",
+		1: "UNREADY_CAUSE_GONE",
+		2: "UNREADY_CAUSE_STALE",
+		3: "UNREADY_CAUSE_CATCHING_UP",
+		4: "UNREADY_CAUSE_IN_TRANSITION",
+	}
+	UnreadyCause_value = map[string]int32{
+		"UNREADY_CAUSE_UNSPECIFIED":   0,
+		"UNREADY_CAUSE_GONE":          1,
+		"UNREADY_CAUSE_STALE":         2,
+		"UNREADY_CAUSE_CATCHING_UP":   3,
+		"UNREADY_CAUSE_IN_TRANSITION": 4,
+	}
+)
+
+func (x UnreadyCause) Enum() *UnreadyCause {
+	p := new(UnreadyCause)
+	*p = x
+	return p
+}
+
+func (x UnreadyCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UnreadyCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_operator_proto_enumTypes[0].Descriptor()
+}
+
+func (UnreadyCause) Type() protoreflect.EnumType {
+	return &file_freshet_v1_operator_proto_enumTypes[0]
+}
+
+func (x UnreadyCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UnreadyCause.Descriptor instead.
+func (UnreadyCause) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{0}
+}
+
 type Severity int32
 
 const (
@@ -57,11 +116,11 @@ func (x Severity) String() string {
 }
 
 func (Severity) Descriptor() protoreflect.EnumDescriptor {
-	return file_freshet_v1_operator_proto_enumTypes[0].Descriptor()
+	return file_freshet_v1_operator_proto_enumTypes[1].Descriptor()
 }
 
 func (Severity) Type() protoreflect.EnumType {
-	return &file_freshet_v1_operator_proto_enumTypes[0]
+	return &file_freshet_v1_operator_proto_enumTypes[1]
 }
 
 func (x Severity) Number() protoreflect.EnumNumber {
@@ -70,7 +129,7 @@ func (x Severity) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Severity.Descriptor instead.
 func (Severity) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{0}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{1}
 }
 
 type StatusRequest struct {
@@ -213,10 +272,12 @@ func (x *StatusResponse) GetWarnings() []*Warning {
 }
 
 type OriginStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Up            bool                   `protobuf:"varint,3,opt,name=up,proto3" json:"up,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Up      bool                   `protobuf:"varint,3,opt,name=up,proto3" json:"up,omitempty"`
+	// The regions that report to other origin nodes, but not to this one.
+	CutOffFrom    []string `protobuf:"bytes,4,rep,name=cut_off_from,json=cutOffFrom,proto3" json:"cut_off_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +331,13 @@ func (x *OriginStatus) GetUp() bool {
 		return x.Up
 	}
 	return false
+}
+
+func (x *OriginStatus) GetCutOffFrom() []string {
+	if x != nil {
+		return x.CutOffFrom
+	}
+	return nil
 }
 
 // GroupStatus describes one of the origin's Raft groups.
@@ -360,7 +428,11 @@ type RegionStatus struct {
 	// The live rows that the region holds.
 	Rows uint64 `protobuf:"varint,8,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Present while the region is behind its target.
-	CatchUp       *CatchUp `protobuf:"bytes,9,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	CatchUp *CatchUp `protobuf:"bytes,9,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// The hosts that are not ready, by cause.
+	Unready []*UnreadyHosts `protobuf:"bytes,10,rep,name=unready,proto3" json:"unready,omitempty"`
+	// Present while no relay is reporting, if an origin node remembers that one did.
+	Silence       *Silence `protobuf:"bytes,11,opt,name=silence,proto3" json:"silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +530,135 @@ func (x *RegionStatus) GetCatchUp() *CatchUp {
 	return nil
 }
 
+func (x *RegionStatus) GetUnready() []*UnreadyHosts {
+	if x != nil {
+		return x.Unready
+	}
+	return nil
+}
+
+func (x *RegionStatus) GetSilence() *Silence {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
+type UnreadyHosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause UnreadyCause           `protobuf:"varint,1,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// At most one from each relay: a host's name, and its own words. A relay's Describe lists them all.
+	Examples      []string `protobuf:"bytes,3,rep,name=examples,proto3" json:"examples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreadyHosts) Reset() {
+	*x = UnreadyHosts{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreadyHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreadyHosts) ProtoMessage() {}
+
+func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreadyHosts.ProtoReflect.Descriptor instead.
+func (*UnreadyHosts) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnreadyHosts) GetCause() UnreadyCause {
+	if x != nil {
+		return x.Cause
+	}
+	return UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
+}
+
+func (x *UnreadyHosts) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *UnreadyHosts) GetExamples() []string {
+	if x != nil {
+		return x.Examples
+	}
+	return nil
+}
+
+// Silence is what can still be said of a region from its last reports.
+type Silence struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Duration *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The frontier's age if no row has reached the region since. Absent if it had no proof.
+	WorstAge      *durationpb.Duration `protobuf:"bytes,2,opt,name=worst_age,json=worstAge,proto3" json:"worst_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Silence) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *Silence) GetWorstAge() *durationpb.Duration {
+	if x != nil {
+		return x.WorstAge
+	}
+	return nil
+}
+
 type CatchUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 1: how far the rows that missed the target have fallen from their peak.
@@ -470,7 +671,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +683,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +696,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -528,7 +729,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +741,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +754,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -599,7 +800,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +812,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +825,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Warning) GetCode() string {
@@ -663,7 +864,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +876,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +889,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 type VerifyResponse struct {
@@ -703,7 +904,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +916,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +929,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerifyResponse) GetAudits() []*Audit {
@@ -759,7 +960,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +972,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +985,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Divergence) GetNode() string {
@@ -824,7 +1025,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1037,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1050,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Audit) GetRelay() string {
@@ -902,16 +1103,18 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x17.freshet.v1.GroupStatusR\x06groups\x122\n" +
 	"\aregions\x18\x06 \x03(\v2\x18.freshet.v1.RegionStatusR\aregions\x12,\n" +
 	"\x05links\x18\a \x03(\v2\x16.freshet.v1.LinkStatusR\x05links\x12/\n" +
-	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\"L\n" +
+	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\"n\n" +
 	"\fOriginStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x0e\n" +
-	"\x02up\x18\x03 \x01(\bR\x02up\"o\n" +
+	"\x02up\x18\x03 \x01(\bR\x02up\x12 \n" +
+	"\fcut_off_from\x18\x04 \x03(\tR\n" +
+	"cutOffFrom\"o\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
-	"\amembers\x18\x04 \x03(\tR\amembers\"\xb3\x02\n" +
+	"\amembers\x18\x04 \x03(\tR\amembers\"\x96\x03\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06relays\x18\x02 \x01(\rR\x06relays\x12\x1b\n" +
@@ -922,7 +1125,17 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\ffrontier_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\vfrontierAge\x12!\n" +
 	"\fbacklog_rows\x18\a \x01(\x04R\vbacklogRows\x12\x12\n" +
 	"\x04rows\x18\b \x01(\x04R\x04rows\x12.\n" +
-	"\bcatch_up\x18\t \x01(\v2\x13.freshet.v1.CatchUpR\acatchUp\"^\n" +
+	"\bcatch_up\x18\t \x01(\v2\x13.freshet.v1.CatchUpR\acatchUp\x122\n" +
+	"\aunready\x18\n" +
+	" \x03(\v2\x18.freshet.v1.UnreadyHostsR\aunready\x12-\n" +
+	"\asilence\x18\v \x01(\v2\x13.freshet.v1.SilenceR\asilence\"p\n" +
+	"\fUnreadyHosts\x12.\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1a\n" +
+	"\bexamples\x18\x03 \x03(\tR\bexamples\"x\n" +
+	"\aSilence\x125\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\x126\n" +
+	"\tworst_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bworstAge\"^\n" +
 	"\aCatchUp\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x127\n" +
 	"\tremaining\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tremaining\"\x96\x01\n" +
@@ -951,7 +1164,13 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12*\n" +
 	"\x11relay_rows_mended\x18\x04 \x01(\x04R\x0frelayRowsMended\x12(\n" +
-	"\x10host_rows_mended\x18\x05 \x01(\x04R\x0ehostRowsMended*Q\n" +
+	"\x10host_rows_mended\x18\x05 \x01(\x04R\x0ehostRowsMended*\x9e\x01\n" +
+	"\fUnreadyCause\x12\x1d\n" +
+	"\x19UNREADY_CAUSE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12UNREADY_CAUSE_GONE\x10\x01\x12\x17\n" +
+	"\x13UNREADY_CAUSE_STALE\x10\x02\x12\x1d\n" +
+	"\x19UNREADY_CAUSE_CATCHING_UP\x10\x03\x12\x1f\n" +
+	"\x1bUNREADY_CAUSE_IN_TRANSITION\x10\x04*Q\n" +
 	"\bSeverity\x12\x18\n" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SEVERITY_WARNING\x10\x01\x12\x15\n" +
@@ -972,47 +1191,55 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_operator_proto_rawDescData
 }
 
-var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_freshet_v1_operator_proto_goTypes = []any{
-	(Severity)(0),               // 0: freshet.v1.Severity
-	(*StatusRequest)(nil),       // 1: freshet.v1.StatusRequest
-	(*StatusResponse)(nil),      // 2: freshet.v1.StatusResponse
-	(*OriginStatus)(nil),        // 3: freshet.v1.OriginStatus
-	(*GroupStatus)(nil),         // 4: freshet.v1.GroupStatus
-	(*RegionStatus)(nil),        // 5: freshet.v1.RegionStatus
-	(*CatchUp)(nil),             // 6: freshet.v1.CatchUp
-	(*LinkStatus)(nil),          // 7: freshet.v1.LinkStatus
-	(*Warning)(nil),             // 8: freshet.v1.Warning
-	(*VerifyRequest)(nil),       // 9: freshet.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 10: freshet.v1.VerifyResponse
-	(*Divergence)(nil),          // 11: freshet.v1.Divergence
-	(*Audit)(nil),               // 12: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	(UnreadyCause)(0),           // 0: freshet.v1.UnreadyCause
+	(Severity)(0),               // 1: freshet.v1.Severity
+	(*StatusRequest)(nil),       // 2: freshet.v1.StatusRequest
+	(*StatusResponse)(nil),      // 3: freshet.v1.StatusResponse
+	(*OriginStatus)(nil),        // 4: freshet.v1.OriginStatus
+	(*GroupStatus)(nil),         // 5: freshet.v1.GroupStatus
+	(*RegionStatus)(nil),        // 6: freshet.v1.RegionStatus
+	(*UnreadyHosts)(nil),        // 7: freshet.v1.UnreadyHosts
+	(*Silence)(nil),             // 8: freshet.v1.Silence
+	(*CatchUp)(nil),             // 9: freshet.v1.CatchUp
+	(*LinkStatus)(nil),          // 10: freshet.v1.LinkStatus
+	(*Warning)(nil),             // 11: freshet.v1.Warning
+	(*VerifyRequest)(nil),       // 12: freshet.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 13: freshet.v1.VerifyResponse
+	(*Divergence)(nil),          // 14: freshet.v1.Divergence
+	(*Audit)(nil),               // 15: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	13, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	13, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
-	3,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
-	4,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
-	5,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
-	7,  // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	8,  // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	13, // 7: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	6,  // 8: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	13, // 9: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	0,  // 10: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	12, // 11: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	11, // 12: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	1,  // 13: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	9,  // 14: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	2,  // 15: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	10, // 16: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	16, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	4,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
+	5,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
+	6,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
+	10, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
+	11, // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	16, // 7: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	9,  // 8: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	7,  // 9: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	8,  // 10: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 11: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	16, // 12: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	16, // 13: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	16, // 14: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 15: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	15, // 16: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	14, // 17: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 18: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	12, // 19: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 20: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	13, // 21: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1025,8 +1252,8 @@ func file_freshet_v1_operator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

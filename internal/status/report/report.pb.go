@@ -10,6 +10,7 @@
 package report
 
 import (
+	v1 "github.com/larkfeed/freshet/api/freshet/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -137,7 +138,11 @@ type ReportResponse struct {
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Groups []*Group               `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The latest report of each relay that is connected.
-	Relays        []*Relay `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []*Relay `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The last report of each relay that has fallen silent.
+	SilentRelays []*Relay `protobuf:"bytes,4,rep,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`
+	// For how many tenths of a second the node has been listening.
+	Uptime        int32 `protobuf:"zigzag32,5,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +196,20 @@ func (x *ReportResponse) GetRelays() []*Relay {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetSilentRelays() []*Relay {
+	if x != nil {
+		return x.SilentRelays
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetUptime() int32 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
 }
 
 // Group is one member's view of a Raft group.
@@ -491,7 +510,9 @@ type Relay struct {
 	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
 	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Added by the origin node: how many tenths of a second ago the report arrived.
-	HeardAgo      int32 `protobuf:"zigzag32,8,opt,name=heard_ago,json=heardAgo,proto3" json:"heard_ago,omitempty"`
+	HeardAgo int32 `protobuf:"zigzag32,8,opt,name=heard_ago,json=heardAgo,proto3" json:"heard_ago,omitempty"`
+	// And for how long before that its reports had been arriving without a break.
+	HeardFor      int32 `protobuf:"zigzag32,9,opt,name=heard_for,json=heardFor,proto3" json:"heard_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,12 +603,20 @@ func (x *Relay) GetHeardAgo() int32 {
 	return 0
 }
 
+func (x *Relay) GetHeardFor() int32 {
+	if x != nil {
+		return x.HeardFor
+	}
+	return 0
+}
+
 // HostCounts sums up hosts. Each is counted by one of its relays only.
 type HostCounts struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Ready    uint32                 `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
-	NotReady *Trouble               `protobuf:"bytes,2,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
-	Lost     *Trouble               `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ready uint32                 `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
+	// At most one for each cause.
+	NotReady []*Trouble `protobuf:"bytes,2,rep,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	Lost     *Trouble   `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Ready or not, these have something that an operator should put right.
 	Troubled      *Trouble `protobuf:"bytes,4,opt,name=troubled,proto3" json:"troubled,omitempty"`
 	Audits        *Audits  `protobuf:"bytes,5,opt,name=audits,proto3" json:"audits,omitempty"`
@@ -632,7 +661,7 @@ func (x *HostCounts) GetReady() uint32 {
 	return 0
 }
 
-func (x *HostCounts) GetNotReady() *Trouble {
+func (x *HostCounts) GetNotReady() []*Trouble {
 	if x != nil {
 		return x.NotReady
 	}
@@ -717,9 +746,11 @@ func (x *Audits) GetRowsMended() uint64 {
 
 // Trouble counts hosts, and names one.
 type Trouble struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Example       string                 `protobuf:"bytes,2,opt,name=example,proto3" json:"example,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Count   uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Example string                 `protobuf:"bytes,2,opt,name=example,proto3" json:"example,omitempty"`
+	// Of hosts that are not ready.
+	Cause         v1.UnreadyCause `protobuf:"varint,3,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +799,13 @@ func (x *Trouble) GetExample() string {
 	return ""
 }
 
+func (x *Trouble) GetCause() v1.UnreadyCause {
+	if x != nil {
+		return x.Cause
+	}
+	return v1.UnreadyCause(0)
+}
+
 // Host goes from a host to its relays every second.
 type Host struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -776,9 +814,10 @@ type Host struct {
 	// Why it is not ready. Empty if it is.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The relay that is to count it.
-	CountedBy     string  `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
-	Trouble       string  `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Audits        *Audits `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	CountedBy     string          `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
+	Trouble       string          `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Audits        *Audits         `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	Cause         v1.UnreadyCause `protobuf:"varint,7,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,18 +894,27 @@ func (x *Host) GetAudits() *Audits {
 	return nil
 }
 
+func (x *Host) GetCause() v1.UnreadyCause {
+	if x != nil {
+		return x.Cause
+	}
+	return v1.UnreadyCause(0)
+}
+
 var File_freshet_report_v1_report_proto protoreflect.FileDescriptor
 
 const file_freshet_report_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1efreshet/report/v1/report.proto\x12\x11freshet.report.v1\"\x0e\n" +
+	"\x1efreshet/report/v1/report.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"\x0f\n" +
-	"\rReportRequest\"\xa7\x01\n" +
+	"\rReportRequest\"\xfe\x01\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
-	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\"\xe1\x01\n" +
+	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\x12=\n" +
+	"\rsilent_relays\x18\x04 \x03(\v2\x18.freshet.report.v1.RelayR\fsilentRelays\x12\x16\n" +
+	"\x06uptime\x18\x05 \x01(\x11R\x06uptime\"\xe1\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -891,7 +939,7 @@ const file_freshet_report_v1_report_proto_rawDesc = "" +
 	"\foverdue_rows\x18\x05 \x01(\x04R\voverdueRows\x12!\n" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
-	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\"\x9f\x02\n" +
+	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\"\xbc\x02\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -902,21 +950,23 @@ const file_freshet_report_v1_report_proto_rawDesc = "" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x12\x1b\n" +
-	"\theard_ago\x18\b \x01(\x11R\bheardAgo\"\xf6\x01\n" +
+	"\theard_ago\x18\b \x01(\x11R\bheardAgo\x12\x1b\n" +
+	"\theard_for\x18\t \x01(\x11R\bheardFor\"\xf6\x01\n" +
 	"\n" +
 	"HostCounts\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\rR\x05ready\x127\n" +
-	"\tnot_ready\x18\x02 \x01(\v2\x1a.freshet.report.v1.TroubleR\bnotReady\x12.\n" +
+	"\tnot_ready\x18\x02 \x03(\v2\x1a.freshet.report.v1.TroubleR\bnotReady\x12.\n" +
 	"\x04lost\x18\x03 \x01(\v2\x1a.freshet.report.v1.TroubleR\x04lost\x126\n" +
 	"\btroubled\x18\x04 \x01(\v2\x1a.freshet.report.v1.TroubleR\btroubled\x121\n" +
 	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\";\n" +
 	"\x06Audits\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x11R\x03age\x12\x1f\n" +
 	"\vrows_mended\x18\x02 \x01(\x04R\n" +
-	"rowsMended\"9\n" +
+	"rowsMended\"i\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
-	"\aexample\x18\x02 \x01(\tR\aexample\"\xce\x01\n" +
+	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xfe\x01\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -926,7 +976,8 @@ const file_freshet_report_v1_report_proto_rawDesc = "" +
 	"\n" +
 	"counted_by\x18\x04 \x01(\tR\tcountedBy\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x121\n" +
-	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits2\xaa\x01\n" +
+	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x12.\n" +
+	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause2\xaa\x01\n" +
 	"\rReportService\x12M\n" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
 	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponseB4Z2github.com/larkfeed/freshet/internal/status/reportb\x06proto3"
@@ -957,29 +1008,33 @@ var file_freshet_report_v1_report_proto_goTypes = []any{
 	(*Audits)(nil),         // 9: freshet.report.v1.Audits
 	(*Trouble)(nil),        // 10: freshet.report.v1.Trouble
 	(*Host)(nil),           // 11: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),   // 12: freshet.v1.UnreadyCause
 }
 var file_freshet_report_v1_report_proto_depIdxs = []int32{
 	5,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
 	4,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
 	7,  // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	6,  // 3: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	5,  // 4: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	9,  // 5: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	8,  // 6: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	10, // 7: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	10, // 8: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	10, // 9: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	9,  // 10: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	9,  // 11: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	2,  // 12: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	0,  // 13: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	3,  // 14: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	1,  // 15: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	6,  // 4: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	5,  // 5: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	9,  // 6: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	8,  // 7: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	10, // 8: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	10, // 9: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	10, // 10: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	9,  // 11: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	12, // 12: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	9,  // 13: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	12, // 14: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	2,  // 15: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	0,  // 16: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	3,  // 17: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	1,  // 18: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_freshet_report_v1_report_proto_init() }
