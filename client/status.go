@@ -31,6 +31,20 @@ func Verify(ctx context.Context, origins []string, options ...grpc.DialOption) (
 	return freshetv1.NewOperatorServiceClient(connection).Verify(ctx, &freshetv1.VerifyRequest{})
 }
 
+// Hosts lists the hosts that a relay feeds, and why any is not ready.
+func Hosts(ctx context.Context, relay string, options ...grpc.DialOption) ([]*freshetv1.Host, error) {
+	connection, err := dial(relay, options)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	description, err := describe(ctx, connection)
+	if err == nil && description.Role != freshetv1.Role_ROLE_RELAY {
+		return nil, fmt.Errorf("%s is not a relay: give a relay's address", description.Node)
+	}
+	return description.GetHosts(), err
+}
+
 // quickestOrigin returns a connection to the origin node that answers first.
 func quickestOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	ctx, cancel := context.WithCancel(ctx)

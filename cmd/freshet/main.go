@@ -22,6 +22,8 @@ type commandLine struct {
 
 	Get      getCommand      `cmd:"" group:"Tools:" help:"Look up rows."`
 	Status   statusCommand   `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
+	Watch    watchCommand    `cmd:"" group:"Tools:" help:"Serve the same as a page for a browser."`
+	Hosts    hostsCommand    `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
 	Verify   verifyCommand   `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+type hostsCommand struct {
+	Relay string `required:"" placeholder:"HOST:PORT" help:"The relay whose hosts to list. Ask from inside its region: no budget covers the answer."`
+}
+
+func (c *hostsCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	hosts, err := client.Hosts(ctx, c.Relay)
+	if err != nil {
+		return err
+	}
+	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "HOST\tADDRESS\tSHARD\tSTATE")
+	for _, host := range hosts {
+		state := "ready"
+		if !host.Ready {
+			state = "refusing: " + host.Reason
+		}
+		fmt.Fprintf(columns, "%s\t%s\t%d/%d\t%s\n", host.Name, host.Address, host.ShardIndex, host.ShardCount, state)
+	}
+	return columns.Flush()
+}

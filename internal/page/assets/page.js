@@ -1,0 +1,72 @@
+// Polls view.json, and draws it. Whatever is not current is greyed, under a notice that says why.
+
+import { regionCard } from "./region.js";
+import { duration, html, plural, show } from "./write.js";
+
+const pollEvery = 1000, patience = 4000;
+// Seconds. An answer takes two when an origin node hangs.
+const oldAfter = 6;
+
+const part = (id) => document.getElementById(id);
+let view = {}, received;
+
+async function poll() {
+  let failure;
+  try {
+    const response = await fetch("view.json", { signal: AbortSignal.timeout(patience) });
+    view = await response.json();
+    received = Date.now();
+    failure = view.failure;
+  } catch {
+    failure = "this page's server does not answer: is it still running?";
+  }
+  setTimeout(poll, pollEvery);
+  judge(failure);
+  if (view.status) draw(view);
+  if (view.script) import(`./${view.script}`);
+}
+
+function judge(failure) {
+  const age = view.ago + (Date.now() - received) / 1000;
+  const current = Boolean(view.status) && !failure && age < oldAfter;
+  document.body.classList.toggle("old", !current);
+  part("doubt").hidden = current || (!view.status && !failure);
+  show(part("doubt"), [
+    html("b", {}, view.status ? `What you see is ${duration(age)} old.` : "There is no status to show."),
+    html("small", {}, failure ?? "The origin is slow to answer."),
+  ]);
+  const [kind, words] = current ? verdict(view.status.warnings) : ["gone", "State unknown"];
+  part("verdict").className = `pill ${kind}`;
+  part("verdict").textContent = words;
+  document.title = `${words} · Freshet`;
+}
+
+const isCritical = (warning) => warning.severity === "SEVERITY_CRITICAL";
+
+function verdict(warnings) {
+  if (warnings.length === 0) return ["well", "All is well"];
+  return warnings.some(isCritical) ? ["critical", plural(warnings.length, "problem")] : ["warning", plural(warnings.length, "warning")];
+}
+
+function draw({ status }) {
+  part("cluster").textContent = status.cluster;
+  show(part("warnings"), status.warnings.map((warning) =>
+    html("li", { class: isCritical(warning) ? "critical" : "warning", "data-code": warning.code },
+      html("b", {}, warning.subject), html("span", {}, warning.text))));
+  show(part("regions"), status.regions.map((region) => regionCard(region, view)));
+  show(part("origin"), [originCard(status)]);
+}
+
+function originCard({ origins, groups }) {
+  const led = groups.filter((group) => group.leader).length;
+  return html("section", { class: "card" },
+    html("h2", {}, "Origin", html("span", { class: `pill ${led < groups.length ? "critical" : "well"}` }, `${led} of ${plural(groups.length, "group")} led`)),
+    html("ul", { class: "nodes" }, origins.map((node) => {
+      const leads = `leads ${plural(groups.filter((group) => group.leader === node.name).length, "group")}`;
+      const [kind, state] = !node.up ? ["critical", "down"]
+        : node.cutOffFrom.length ? ["warning", `${leads}, cut off from ${node.cutOffFrom.join(", ")}`] : ["well", leads];
+      return html("li", { class: kind, "data-node": node.name }, html("b", {}, node.name), " ", state, html("small", {}, node.address));
+    })));
+}
+
+poll();
