@@ -13,6 +13,7 @@ import (
 
 type demoCommand struct {
 	Duration time.Duration `placeholder:"30s" help:"Train for this long, print a summary, and fail if no rows flowed. Without it, run until Ctrl-C."`
+	Port     uint16        `help:"The port on 127.0.0.1 for the status page. The default is any free one."`
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
@@ -30,7 +31,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	signal.Ignore(syscall.SIGPIPE)
 	output, err := os.Stdout.Stat()
 	terminal := err == nil && output.Mode()&os.ModeCharDevice != 0
-	return demo.Run(ctx, demo.Options{Binary: binary, Duration: c.Duration, Output: os.Stdout, Terminal: terminal})
+	return demo.Run(ctx, demo.Options{Binary: binary, Duration: c.Duration, Port: c.Port, Output: os.Stdout, Terminal: terminal})
 }
 
 // demoClientFlags are what the demo passes to the trainer and readers that it starts.

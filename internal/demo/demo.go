@@ -4,12 +4,15 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -40,13 +43,19 @@ tables:
 type Options struct {
 	Binary   string        // the freshet command
 	Duration time.Duration // of training; zero to run until the context ends
+	Port     uint16        // of the status page, on loopback; zero for any
 	Output   io.Writer
 	Terminal bool // redraw the view in place
 }
 
 type demo struct {
 	Options
-	cluster *local.Cluster
+	// mutex guards the switches and, once the page is served, the cluster's processes.
+	mutex    sync.Mutex
+	switches []*powerSwitch
+	cluster  *local.Cluster
+
+	pageURL string
 	start   time.Time
 	trainer *meter
 	readers map[string]*meter // by region
@@ -56,13 +65,18 @@ type demo struct {
 // if a process stops by itself, or if it ran its full duration and some region
 // saw none of the trainer's rows.
 func Run(ctx context.Context, options Options) error {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", options.Port))
+	if err != nil {
+		return fmt.Errorf("%w; choose a free port for the page with --port", err)
+	}
+	defer listener.Close()
 	folder, err := os.MkdirTemp("", "freshet-demo-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(folder)
 
-	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Settings: settings}
+	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Cuttable: true, Settings: settings}
 	for _, region := range regions {
 		plan.Regions = append(plan.Regions, region.name)
 	}
@@ -70,8 +84,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer cluster.Stop()
-	d := &demo{Options: options, cluster: cluster, trainer: &meter{}, readers: map[string]*meter{}}
+	d := &demo{
+		Options: options, cluster: cluster, switches: newSwitches(cluster),
+		pageURL: "http://" + listener.Addr().String(), trainer: &meter{}, readers: map[string]*meter{},
+	}
+	defer d.stop()
 	fmt.Fprintf(d.Output, "Started %d origin nodes, and %d regions of 2 relays and %d hosts each, in %s\n",
 		plan.Origins, len(regions), plan.Shards*plan.Copies, folder)
 
@@ -80,7 +97,7 @@ func Run(ctx context.Context, options Options) error {
 	} else if err != nil {
 		return err
 	}
-	if err := d.watch(ctx); err != nil {
+	if err := d.watch(ctx, listener); err != nil {
 		return err
 	}
 	d.printSummary()
@@ -141,8 +158,14 @@ func (d *demo) runClient(name string, output *meter, command string, nodes []*lo
 	return err
 }
 
-// watch shows the view until the duration is over or ctx ends.
-func (d *demo) watch(ctx context.Context) error {
+// watch serves the page and prints the view, until the duration is over or ctx ends.
+func (d *demo) watch(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	served := make(chan error, 1)
+	go func() { served <- d.newPage().Serve(ctx, listener) }()
+	fmt.Fprintf(d.Output, "The status page is at %s/\n", d.pageURL)
+
 	var over <-chan time.Time
 	if d.Duration > 0 {
 		over = time.After(d.Duration)
@@ -151,20 +174,25 @@ func (d *demo) watch(ctx context.Context) error {
 	if d.Terminal {
 		every = time.Second
 	}
-	redraw := time.NewTicker(every)
-	defer redraw.Stop()
-	for d.cluster.Err() == nil {
+	for redraw := time.Tick(every); ; {
 		select {
-		case <-ctx.Done():
-			return nil
+		case err := <-served:
+			return err
 		case <-over:
-			return d.cluster.Err()
-		case <-redraw.C:
-			if err := d.printView(ctx); err != nil {
+			return d.tend()
+		case <-redraw:
+			if err := cmp.Or(d.tend(), d.printView(ctx)); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// tend passes on edits of the configuration, and fails if a process has stopped by itself.
+func (d *demo) tend() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_ = d.cluster.SpreadConfig() // an editor may be replacing the file just now
 	return d.cluster.Err()
 }
 

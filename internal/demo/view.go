@@ -71,7 +71,7 @@ func (d *demo) printView(ctx context.Context) error {
 		status.PrintWarnings(&view, cluster.Warnings)
 	}
 	if d.Terminal {
-		fmt.Fprintf(&view, hints, d.cluster.ConfigPath, table, d.cluster.Relays[regions[0].name][0].Address)
+		fmt.Fprintf(&view, hints, d.cluster.ConfigPath, table, d.cluster.Relays[regions[0].name][0].Address, d.pageURL)
 	}
 	_, err = io.WriteString(d.Output, view.String())
 	return err
@@ -81,7 +81,8 @@ const hints = `
 Staleness is what readers measure, over the rows that they look up. Often-read rows go
 first, and every row has a deadline: the frontier's age stays under the 60 s target.
 
-In another terminal:
+Open %[4]s/ to watch, and to cut a region or kill a node. Or, in another terminal:
+  curl -X POST %[4]s/demo/europe/off     and later /on; or origin-1, asia-host-2, ...
   go run ./cmd/freshet status --config %[1]s
   go run ./cmd/freshet get %[2]s 7 --relay %[3]s
   or edit a budget in %[1]s
@@ -95,8 +96,14 @@ func (d *demo) printRegions(view io.Writer, cluster *freshetv1.StatusResponse) {
 	fmt.Fprintln(columns, "REGION\tREADY\tSTALENESS\tFRONTIER\tBACKLOG\tBUDGET\tUSE")
 	for _, region := range cluster.Regions {
 		read, _ := d.readers[region.Name].read()
-		fmt.Fprintf(columns, "%s\t%d/%d\t%.1fs\t%s\t%s", region.Name, region.HostsReady, region.Hosts,
-			read.meanStaleness().Seconds(), status.Age(region.FrontierAge), humanize.Comma(int64(region.BacklogRows)))
+		ready, stale := fmt.Sprintf("%d/%d", region.HostsReady, region.Hosts), fmt.Sprintf("%.1fs", read.meanStaleness().Seconds())
+		if region.RelaysUp == 0 {
+			ready = "silent"
+		}
+		if read.Rows == 0 && read.Refused > 0 {
+			stale = "refused"
+		}
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\t%s", region.Name, ready, stale, status.Age(region.FrontierAge), humanize.Comma(int64(region.BacklogRows)))
 		for _, link := range cluster.Links {
 			if link.From == local.OriginSite && link.To == region.Name {
 				fmt.Fprintf(columns, "\t%s\t%s", config.Rate(link.BudgetBitsPerSecond), bar(link.UsedBitsPerSecond/link.BudgetBitsPerSecond))

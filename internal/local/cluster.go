@@ -32,6 +32,8 @@ type Plan struct {
 	Regions        []string // each gets two relays
 	Shards, Copies int      // hosts in each region: Copies of each of Shards
 	Budget         config.Rate
+	// Cuttable runs the regions' links through this process, for SetCut.
+	Cuttable bool
 	// Settings is the configuration apart from its origin, regions and links.
 	Settings string
 }
@@ -45,6 +47,7 @@ type Cluster struct {
 
 	plan    Plan
 	budgets map[string]config.Rate // by region
+	wires   map[string][]*wire     // by region
 	all     []*Process
 }
 
@@ -55,8 +58,10 @@ func Start(plan Plan) (*Cluster, error) {
 		Relays:     map[string][]*Process{},
 		plan:       plan,
 		budgets:    map[string]config.Rate{},
+		wires:      map[string][]*wire{},
 	}
 	if err := errors.Join(c.layOut(), c.writeConfig()); err != nil {
+		c.Stop()
 		return nil, err
 	}
 	for _, process := range c.all {
@@ -82,8 +87,10 @@ func (c *Cluster) layOut() (failure error) {
 	}
 	for _, region := range c.plan.Regions {
 		c.budgets[region] = c.plan.Budget
+		configPath, err := c.wireUp(region)
+		failure = errors.Join(failure, err)
 		for i := range 2 {
-			relay := node("relay", fmt.Sprintf("%s-relay-%d", region, i+1), region, "--config", c.ConfigPath)
+			relay := node("relay", fmt.Sprintf("%s-relay-%d", region, i+1), region, "--config", configPath)
 			c.Relays[region] = append(c.Relays[region], relay)
 		}
 		for i := range c.plan.Shards * c.plan.Copies {
@@ -145,7 +152,10 @@ func (c *Cluster) writeConfig() error {
 	}); err != nil {
 		return err
 	}
-	return os.WriteFile(c.ConfigPath, []byte(text.String()), 0o600)
+	if err := os.WriteFile(c.ConfigPath, []byte(text.String()), 0o600); err != nil {
+		return err
+	}
+	return c.SpreadConfig()
 }
 
 // SetBudget edits the configuration, and waits until the region's new budget is in force.
@@ -215,6 +225,11 @@ func (c *Cluster) Err() error {
 func (c *Cluster) Stop() {
 	for _, process := range slices.Backward(c.all) {
 		process.Kill()
+	}
+	for _, wires := range c.wires {
+		for _, w := range wires {
+			w.close()
+		}
 	}
 }
 

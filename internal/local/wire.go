@@ -1,0 +1,126 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// wire carries one region's connections to one origin node, so that they can
+// be cut without privileges. Relays dial the origin, never the other way.
+type wire struct {
+	listener net.Listener
+	origin   *Process
+
+	mutex sync.Mutex
+	whole context.Context // ends at a cut, and its connections with it
+	sever context.CancelFunc
+}
+
+func newWire(origin *Process) (*wire, error) {
+	address, err := FreeAddress()
+	if err != nil {
+		return nil, err
+	}
+	w := &wire{origin: origin}
+	if w.listener, err = net.Listen("tcp", address); err != nil {
+		return nil, err
+	}
+	w.whole, w.sever = context.WithCancel(context.Background())
+	go w.accept()
+	return w, nil
+}
+
+func (w *wire) accept() {
+	for {
+		near, err := w.listener.Accept()
+		if err != nil {
+			return
+		}
+		w.mutex.Lock()
+		go w.carry(w.whole, near)
+		w.mutex.Unlock()
+	}
+}
+
+func (w *wire) carry(ctx context.Context, near net.Conn) {
+	defer near.Close()
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", w.origin.Address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() { _, _ = io.Copy(near, far); end() }()
+	go func() { _, _ = io.Copy(far, near); end() }()
+	<-ctx.Done()
+}
+
+func (w *wire) setCut(cut bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if cut {
+		w.sever()
+	} else if w.whole.Err() != nil {
+		w.whole, w.sever = context.WithCancel(context.Background())
+	}
+}
+
+func (w *wire) close() {
+	w.listener.Close()
+	w.setCut(true)
+}
+
+// SetCut breaks or mends a region's connections to some origin nodes. The plan must be Cuttable.
+func (c *Cluster) SetCut(region string, origins []*Process, cut bool) {
+	for _, w := range c.wires[region] {
+		if slices.Contains(origins, w.origin) {
+			w.setCut(cut)
+		}
+	}
+}
+
+// wireUp puts wires between a region and the origin, and returns the configuration that its relays are to read.
+func (c *Cluster) wireUp(region string) (path string, err error) {
+	if !c.plan.Cuttable {
+		return c.ConfigPath, nil
+	}
+	for _, origin := range c.Origins {
+		w, err := newWire(origin)
+		if err != nil {
+			return "", err
+		}
+		c.wires[region] = append(c.wires[region], w)
+	}
+	return c.wiredConfigPath(region), nil
+}
+
+func (c *Cluster) wiredConfigPath(region string) string {
+	return filepath.Join(c.plan.Folder, region+"-wired.yaml")
+}
+
+// SpreadConfig passes edits of ConfigPath on to the relays of a Cuttable plan.
+// They read copies, in which the origin's addresses are those of their wires.
+func (c *Cluster) SpreadConfig() error {
+	text, err := os.ReadFile(c.ConfigPath)
+	if err != nil {
+		return err
+	}
+	for region, wires := range c.wires {
+		wired, path := text, c.wiredConfigPath(region)
+		for _, w := range wires {
+			wired = bytes.ReplaceAll(wired, []byte(w.origin.Address), []byte(w.listener.Addr().String()))
+		}
+		if old, _ := os.ReadFile(path); !bytes.Equal(old, wired) {
+			err = errors.Join(err, os.WriteFile(path, wired, 0o600))
+		}
+	}
+	return err
+}
