@@ -10,20 +10,30 @@ PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-ve
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
 .PHONY: help build test verify generate format pin
+.PHONY: test-alerts test-browser
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-10s %s\n", $$1, $$2}' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-13s %s\n", $$1, $$2}' Makefile
 
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # The simulation is one goroutine, so the race detector would only slow it.
-test: ## Run every test, with the race detector
+test: test-alerts ## Run every test, with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
 	go test -tags purego ./internal/coding/... ./internal/weight
+
+test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
+	bin/promtool check config deploy/prometheus/prometheus.yaml
+	bin/promtool test rules deploy/prometheus/alerts_test.yaml
+	go test -tags alerts -run TestAlerts ./e2e
+
+test-browser: ## Test the status page in Chromium, and leave pictures in out/screenshots
+	tools/get-chromium
+	go test -count 1 -tags browser -run TestBrowser ./e2e
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms ## Check format, lint, modules, generated code and other platforms
 
@@ -43,8 +53,8 @@ verify-format: bin/.tools
 	bin/buf format --diff --exit-code
 
 verify-lint: bin/.tools
-	go vet ./...
-	bin/staticcheck ./...
+	go vet -tags alerts,browser ./...
+	bin/staticcheck -tags alerts,browser ./...
 	bin/buf lint
 
 verify-modules:
@@ -67,6 +77,9 @@ verify-platforms:
 bin/.tools: tools/go.mod tools/go.sum
 	GOBIN=$(CURDIR)/bin go -C tools install tool
 	@touch $@
+
+bin/promtool:
+	tools/get-prometheus
 
 .venv/bin/uv:
 	python3 -m venv .venv

@@ -1,0 +1,136 @@
+# Load these in the Prometheus of every site; see prometheus.yaml for the labels that they need.
+# Thresholds come from the cluster's own target and bound. No alert is per host, so
+# 500 hosts in trouble page once. docs/runbook.md has an entry for each.
+groups:
+  - name: freshet-regions
+    rules:
+      # The worst relay, or the median host if that is worse: hosts go on ageing when their relays are down.
+      - record: site:freshet_frontier_age_seconds:max
+        expr: |
+          max by (site) (
+            freshet_frontier_age_seconds{job="freshet-relay"} < +Inf
+            or quantile by (site) (0.5, freshet_frontier_age_seconds{job="freshet-host"} < +Inf)
+          )
+
+      - alert: FreshetTargetMissed
+        expr: site:freshet_frontier_age_seconds:max > min by (site) (freshet_staleness_target_seconds)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind, over its target."
+          runbook: docs/runbook.md#freshettargetmissed
+
+      - alert: FreshetBoundNear
+        expr: |
+          site:freshet_frontier_age_seconds:max
+            > min by (site) ((freshet_staleness_bound_seconds > 0) + freshet_staleness_target_seconds) / 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind. At the bound it refuses lookups: move its traffic."
+          runbook: docs/runbook.md#freshetboundnear
+
+      # A relay that is still loading its disk has no connections, and knows of no hosts.
+      - alert: FreshetRowsUnserved
+        expr: max by (site) (freshet_partitions_unserved > 0 and freshet_link_connections > 0)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "In {{ $labels.site }}, no ready host holds {{ $value }} or more partitions. Lookups are failing."
+          runbook: docs/runbook.md#freshetrowsunserved
+
+      - alert: FreshetHostsNotReady
+        expr: avg by (site) (freshet_ready{job="freshet-host"} or 0 * up{job="freshet-host"}) < 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the hosts in {{ $labels.site }} are up and ready."
+          runbook: docs/runbook.md#freshethostsnotready
+
+  - name: freshet-origin
+    rules:
+      - alert: FreshetRegionSilent
+        expr: max by (region) (freshet_relays_heard) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The origin hears no relay of {{ $labels.region }}. Be ready to move its traffic."
+          runbook: docs/runbook.md#freshetregionsilent
+
+      - alert: FreshetOriginCutOff
+        expr: count by (instance) (freshet_relays_heard == 0 and on (region) freshet_relays_heard > 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear {{ $value }} of the regions that other origin nodes hear."
+          runbook: docs/runbook.md#freshetorigincutoff
+
+      # The second part is for an origin that is wholly down, and so exports nothing.
+      - alert: FreshetNoLeader
+        expr: |
+          count by (site) (max by (site, group) (freshet_group_leading) == 0)
+          or max by (site) (up{job="freshet-origin"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
+          runbook: docs/runbook.md#freshetnoleader
+
+      - alert: FreshetMemberWaiting
+        expr: count by (instance) (freshet_group_waiting == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot play its part in {{ $value }} of its groups."
+          runbook: docs/runbook.md#freshetmemberwaiting
+
+      - alert: FreshetMembersDiffer
+        expr: max by (group) (freshet_group_disputed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The members of group {{ $labels.group }} hold different rows, and there is no majority."
+          runbook: docs/runbook.md#freshetmembersdiffer
+
+      # Freshet counts an idle trainer as fresh, so nothing else would tell.
+      - alert: FreshetNothingPublished
+        expr: sum by (site) (rate(freshet_published_rows_total[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No row has been published for ten minutes."
+          runbook: docs/runbook.md#freshetnothingpublished
+
+  - name: freshet-nodes
+    rules:
+      - alert: FreshetNodeDown
+        expr: up{job=~"freshet-origin|freshet-relay"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} in {{ $labels.site }} does not answer."
+          runbook: docs/runbook.md#freshetnodedown
+
+      - alert: FreshetNodeTrouble
+        expr: count by (site, job) (freshet_trouble == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk or follow their configuration."
+          runbook: docs/runbook.md#freshetnodetrouble
+
+      - alert: FreshetRowsMended
+        expr: count by (site, job) (increase(freshet_rows_mended_total[1h]) > 0 or delta(freshet_group_outvoted[1h]) > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "Rows in {{ $labels.site }} had silently gone wrong, and were put right."
+          runbook: docs/runbook.md#freshetrowsmended
+
+      # The margin is for scrapes, which are not timed exactly.
+      - alert: FreshetBudgetExceeded
+        expr: |
+          sum by (site, to) (rate(freshet_link_sent_bytes_total[2m]))
+            / min by (site, to) (max_over_time(freshet_link_budget_bytes_per_second[3m])) > 1.05
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The link from {{ $labels.site }} to {{ $labels.to }} carries {{ $value | humanizePercentage }} of its budget."
+          runbook: docs/runbook.md#freshetbudgetexceeded

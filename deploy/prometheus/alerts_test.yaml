@@ -1,0 +1,225 @@
+# For `promtool test rules`. A sample is a minute. Each test has a case that must fire beside one that must not.
+rule_files: [alerts.yaml]
+evaluation_interval: 30s
+
+tests:
+  - name: a region ages past the target and toward the bound; a relay without a proof does not count
+    interval: 1m
+    input_series:
+      - {series: 'freshet_staleness_target_seconds{site="eu"}', values: 600x20}
+      - {series: 'freshet_staleness_bound_seconds{site="eu"}', values: 900x20}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-relay", site="eu", instance="r1"}', values: 0+60x20}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-relay", site="eu", instance="r2"}', values: Inf Inf Inf Inf}
+    alert_rule_test:
+      - {alertname: FreshetTargetMissed, eval_time: 2m}
+      - {alertname: FreshetTargetMissed, eval_time: 10m}
+      - alertname: FreshetTargetMissed
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu}
+            exp_annotations:
+              summary: "eu is 12m 0s behind, over its target."
+              runbook: docs/runbook.md#freshettargetmissed
+      - {alertname: FreshetBoundNear, eval_time: 12m}
+      - alertname: FreshetBoundNear
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu}
+            exp_annotations:
+              summary: "eu is 13m 0s behind. At the bound it refuses lookups: move its traffic."
+              runbook: docs/runbook.md#freshetboundnear
+
+  - name: hosts without relays raise the alarm, but not one host alone, nor a region with no bound
+    interval: 1m
+    input_series:
+      - {series: 'freshet_staleness_target_seconds{site="eu"}', values: 600x20}
+      - {series: 'freshet_staleness_bound_seconds{site="eu"}', values: 900x20}
+      - {series: 'freshet_staleness_target_seconds{site="us"}', values: 600x20}
+      - {series: 'freshet_staleness_bound_seconds{site="us"}', values: 900x20}
+      - {series: 'freshet_staleness_target_seconds{site="asia"}', values: 600x20}
+      - {series: 'freshet_staleness_bound_seconds{site="asia"}', values: 0x20}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-host", site="eu", instance="h1"}', values: 800x5}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-host", site="us", instance="h2"}', values: 800x5}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-host", site="us", instance="h3"}', values: 20x5}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-host", site="us", instance="h4"}', values: 20x5}
+      - {series: 'freshet_frontier_age_seconds{job="freshet-relay", site="asia", instance="r1"}', values: 800x5}
+    alert_rule_test:
+      - alertname: FreshetBoundNear
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu}
+            exp_annotations:
+              summary: "eu is 13m 20s behind. At the bound it refuses lookups: move its traffic."
+              runbook: docs/runbook.md#freshetboundnear
+
+  - name: rows are unserved, but not on the word of a relay that is loading
+    interval: 1m
+    input_series:
+      - {series: 'freshet_partitions_unserved{site="eu"}', values: 0 6 6 6}
+      - {series: 'freshet_link_connections{site="eu"}', values: 4x3}
+      - {series: 'freshet_partitions_unserved{site="us"}', values: 24x3}
+      - {series: 'freshet_link_connections{site="us"}', values: 0x3}
+    alert_rule_test:
+      - alertname: FreshetRowsUnserved
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu}
+            exp_annotations:
+              summary: "In eu, no ready host holds 6 or more partitions. Lookups are failing."
+              runbook: docs/runbook.md#freshetrowsunserved
+
+  - name: hosts that are down count as not ready, and not as nodes down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="freshet-host", site="eu", instance="h1"}', values: 0x9}
+      - {series: 'up{job="freshet-host", site="eu", instance="h2"}', values: 1x9}
+      - {series: 'freshet_ready{job="freshet-host", site="eu", instance="h2"}', values: 1x9}
+      - {series: 'up{job="freshet-host", site="us", instance="h3"}', values: 1x9}
+      - {series: 'freshet_ready{job="freshet-host", site="us", instance="h3"}', values: 0 0 0 1x6}
+      - {series: 'up{job="freshet-relay", site="eu", instance="r1"}', values: 0x9}
+    alert_rule_test:
+      - alertname: FreshetHostsNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu}
+            exp_annotations:
+              summary: "Only 50% of the hosts in eu are up and ready."
+              runbook: docs/runbook.md#freshethostsnotready
+      - {alertname: FreshetNodeDown, eval_time: 1m}
+      - alertname: FreshetNodeDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: freshet-relay, site: eu, instance: r1}
+            exp_annotations:
+              summary: "r1 in eu does not answer."
+              runbook: docs/runbook.md#freshetnodedown
+
+  - name: a region that nobody hears is silent; one that others hear blames the origin node
+    interval: 1m
+    input_series:
+      - {series: 'freshet_relays_heard{instance="o1", region="eu"}', values: 0x5}
+      - {series: 'freshet_relays_heard{instance="o2", region="eu"}', values: 0x5}
+      - {series: 'freshet_relays_heard{instance="o1", region="us"}', values: 0x5}
+      - {series: 'freshet_relays_heard{instance="o2", region="us"}', values: 1x5}
+    alert_rule_test:
+      - alertname: FreshetRegionSilent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: eu}
+            exp_annotations:
+              summary: "The origin hears no relay of eu. Be ready to move its traffic."
+              runbook: docs/runbook.md#freshetregionsilent
+      - alertname: FreshetOriginCutOff
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: o1}
+            exp_annotations:
+              summary: "o1 does not hear 1 of the regions that other origin nodes hear."
+              runbook: docs/runbook.md#freshetorigincutoff
+
+  - name: a leader changes, then there is none, then the whole origin is down
+    interval: 1m
+    input_series:
+      - {series: 'freshet_group_leading{site="training", instance="o1", group="0"}', values: 1 0 0 0 0 stale}
+      - {series: 'freshet_group_leading{site="training", instance="o2", group="0"}', values: 0 1 1 0 0 stale}
+      - {series: 'up{job="freshet-origin", site="training"}', values: 1 1 1 1 1 0 0 0}
+    alert_rule_test:
+      - {alertname: FreshetNoLeader, eval_time: 2m}
+      - alertname: FreshetNoLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training}
+            exp_annotations:
+              summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
+              runbook: docs/runbook.md#freshetnoleader
+      - alertname: FreshetNoLeader
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training}
+            exp_annotations:
+              summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
+              runbook: docs/runbook.md#freshetnoleader
+
+  - name: members wait, and differ
+    interval: 1m
+    input_series:
+      - {series: 'freshet_group_waiting{site="training", instance="o1", group="0"}', values: 1x20}
+      - {series: 'freshet_group_waiting{site="training", instance="o2", group="0"}', values: 1x5 0x15}
+      - {series: 'freshet_group_disputed{site="training", instance="o1", group="0"}', values: 0 0 1}
+    alert_rule_test:
+      - alertname: FreshetMemberWaiting
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: o1}
+            exp_annotations:
+              summary: "o1 cannot play its part in 1 of its groups."
+              runbook: docs/runbook.md#freshetmemberwaiting
+      - {alertname: FreshetMembersDiffer, eval_time: 1m}
+      - alertname: FreshetMembersDiffer
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: "0"}
+            exp_annotations:
+              summary: "The members of group 0 hold different rows, and there is no majority."
+              runbook: docs/runbook.md#freshetmembersdiffer
+
+  - name: the trainer stops; an origin node that leads nothing is no matter
+    interval: 1m
+    input_series:
+      - {series: 'freshet_published_rows_total{site="training", instance="o1"}', values: 0+100x10 1000x15}
+      - {series: 'freshet_published_rows_total{site="training", instance="o2"}', values: 0x25}
+    alert_rule_test:
+      - {alertname: FreshetNothingPublished, eval_time: 18m}
+      - alertname: FreshetNothingPublished
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training}
+            exp_annotations:
+              summary: "No row has been published for ten minutes."
+              runbook: docs/runbook.md#freshetnothingpublished
+
+  - name: nodes are in trouble, and rows are mended; a restart is neither
+    interval: 1m
+    input_series:
+      - {series: 'freshet_trouble{job="freshet-host", site="eu", instance="h1"}', values: 1x9}
+      - {series: 'freshet_trouble{job="freshet-host", site="eu", instance="h2"}', values: 0x9}
+      - {series: 'freshet_rows_mended_total{job="freshet-host", site="eu", instance="h1"}', values: 0 0 3x7}
+      - {series: 'freshet_rows_mended_total{job="freshet-host", site="us", instance="h3"}', values: 5 5 0x7}
+      - {series: 'freshet_group_outvoted{job="freshet-origin", site="training"}', values: 0 0 1x7}
+    alert_rule_test:
+      - alertname: FreshetNodeTrouble
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, job: freshet-host}
+            exp_annotations:
+              summary: "In eu, 1 of the nodes cannot write their disk or follow their configuration."
+              runbook: docs/runbook.md#freshetnodetrouble
+      - {alertname: FreshetRowsMended, eval_time: 1m}
+      - alertname: FreshetRowsMended
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, job: freshet-host}
+            exp_annotations:
+              summary: "Rows in eu had silently gone wrong, and were put right."
+              runbook: docs/runbook.md#freshetrowsmended
+          - exp_labels: {severity: warning, site: training, job: freshet-origin}
+            exp_annotations:
+              summary: "Rows in training had silently gone wrong, and were put right."
+              runbook: docs/runbook.md#freshetrowsmended
+
+  - name: two senders together pass a budget; a full link whose budget is lowered does not
+    interval: 1m
+    input_series:
+      - {series: 'freshet_link_sent_bytes_total{site="training", instance="o1", to="eu"}', values: 0+3600x10}
+      - {series: 'freshet_link_sent_bytes_total{site="training", instance="o2", to="eu"}', values: 0+3600x10}
+      - {series: 'freshet_link_budget_bytes_per_second{site="training", instance="o1", to="eu"}', values: 100x10}
+      - {series: 'freshet_link_sent_bytes_total{site="training", instance="o1", to="us"}', values: 0+6000x5 30600+600x5}
+      - {series: 'freshet_link_budget_bytes_per_second{site="training", instance="o1", to="us"}', values: 100x5 10x5}
+    alert_rule_test:
+      - alertname: FreshetBudgetExceeded
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training, to: eu}
+            exp_annotations:
+              summary: "The link from training to eu carries 120% of its budget."
+              runbook: docs/runbook.md#freshetbudgetexceeded

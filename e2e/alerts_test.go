@@ -1,0 +1,126 @@
+//go:build alerts
+
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+const deployed = "../deploy/prometheus"
+
+// prometheus is a real one, which scrapes a cluster with the files that we ship. Only its intervals are shorter.
+type prometheus struct {
+	cluster
+	address string
+}
+
+func (c cluster) read(path string) string {
+	text, err := os.ReadFile(path)
+	c.must(err)
+	return string(text)
+}
+
+func (c cluster) prometheus() prometheus {
+	folder := c.t.TempDir()
+	write := func(name, text string) { c.must(os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600)) }
+	write("alerts.yaml", c.read(deployed+"/alerts.yaml"))
+	write("prometheus.yaml", strings.ReplaceAll(c.read(deployed+"/prometheus.yaml"), "15s", "1s"))
+	c.must(os.Mkdir(filepath.Join(folder, "targets"), 0o700))
+	for role, nodes := range map[string][]*local.Process{"origin": c.Origins, "relay": c.Relays["europe"], "host": c.Hosts} {
+		site := cmp.Or(nodes[0].Region, local.OriginSite)
+		write("targets/"+role+".yaml", fmt.Sprintf(`- {targets: ["%s"], labels: {site: %s}}`, strings.Join(local.Addresses(nodes), `", "`), site))
+	}
+	address, err := local.FreeAddress()
+	c.must(err)
+	command := exec.CommandContext(c.ctx, "../bin/prometheus", "--log.level=warn", "--web.listen-address="+address,
+		"--config.file="+filepath.Join(folder, "prometheus.yaml"), "--storage.tsdb.path="+filepath.Join(folder, "data"))
+	command.Stderr = os.Stderr
+	c.must(command.Start())
+	c.t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	return prometheus{c, address}
+}
+
+// awaitLabel waits until the series of a query have exactly these values of a label.
+func (p prometheus) awaitLabel(query, label string, want ...string) {
+	p.t.Helper()
+	slices.Sort(want)
+	p.await(func() error {
+		response, err := http.Get("http://" + p.address + "/api/v1/query?query=" + url.QueryEscape(query))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		var answer struct {
+			Data struct {
+				Result []struct{ Metric map[string]string }
+			}
+		}
+		err = json.NewDecoder(response.Body).Decode(&answer)
+		var got []string
+		for _, series := range answer.Data.Result {
+			got = append(got, series.Metric[label])
+		}
+		if slices.Sort(got); !slices.Equal(slices.Compact(got), want) {
+			return fmt.Errorf("%s gives %v, want %v", query, got, want)
+		}
+		return err
+	})
+}
+
+// awaitAlerts waits until the conditions of these alerts hold, and of no others. Their delays are promtool's to test.
+func (p prometheus) awaitAlerts(names ...string) {
+	p.t.Helper()
+	p.awaitLabel("ALERTS", "alertname", names...)
+}
+
+func TestAlertsFollowTheFaultsOfARealCluster(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable, plan.Settings = true, settings+"\nstaleness: {target: 10s, bound: 20s}"
+	c := start(t, plan)
+	p := c.prometheus()
+
+	used := regexp.MustCompile(`[^:](freshet_\w+)`).FindAllStringSubmatch(c.read(deployed+"/alerts.yaml"), -1)
+	for _, metric := range used {
+		p.awaitLabel(metric[1], "__name__", metric[1])
+	}
+	p.awaitAlerts("FreshetNothingPublished")
+	trainer := newTrainer(c.publisher("trainer"))
+	c.must(trainer.step(c.ctx))
+	p.awaitAlerts()
+
+	c.SetCut("europe", c.Origins[:1], true)
+	p.awaitAlerts("FreshetOriginCutOff")
+	c.SetCut("europe", c.Origins, true)
+	p.awaitAlerts("FreshetRegionSilent", "FreshetTargetMissed", "FreshetBoundNear", "FreshetRowsUnserved", "FreshetHostsNotReady")
+	c.SetCut("europe", c.Origins, false)
+	p.awaitAlerts()
+
+	c.must(os.WriteFile(c.ConfigPath, []byte(c.read(c.ConfigPath)+"mistake: true\n"), 0o600))
+	p.awaitAlerts("FreshetNodeTrouble")
+	c.Origins[0].Kill()
+	c.Origins[1].Kill()
+	p.awaitLabel(`ALERTS{site!="europe"}`, "alertname", "FreshetNodeTrouble", "FreshetNodeDown", "FreshetNoLeader", "FreshetMemberWaiting")
+}
+
+func TestAlertsEachHaveATestAndARunbookEntry(t *testing.T) {
+	c := cluster{t: t}
+	tests, runbook := c.read(deployed+"/alerts_test.yaml"), c.read("../docs/runbook.md")
+	for _, alert := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(c.read(deployed+"/alerts.yaml"), -1) {
+		if name := alert[1]; !strings.Contains(runbook, "\n## "+name+"\n") || !strings.Contains(tests, "runbook.md#"+strings.ToLower(name)+"\n") {
+			t.Errorf("%s needs an entry in the runbook, and a test in which it fires and points there", name)
+		}
+	}
+}
