@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -20,7 +23,7 @@ const (
 
 // Reader looks up rows in one region. It learns the hosts from the relays,
 // splits each batch over their shards, and moves to another copy when a host
-// is down, slow or not ready. It is safe for concurrent use.
+// is down, slow, overloaded or not ready. It is safe for concurrent use.
 //
 // Two copies may differ within the staleness bound, so successive lookups of a
 // row can see its version fall. On any one host it never does.
@@ -128,7 +131,8 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 	}
 	l := newLookup(view, &r.patience, known, ids)
 	err = l.run(ctx)
-	if len(l.failures) > 0 {
+	// An overloaded host is no news of the routes, and its relays need no more callers.
+	if slices.ContainsFunc(l.failures, func(err error) bool { return status.Code(err) != codes.ResourceExhausted }) {
 		r.doubtRoutes()
 	}
 	return l.rows, err

@@ -1,89 +1,86 @@
 package host
 
 import (
-	"math/bits"
-	"runtime"
-	"sync"
+	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/admission"
 )
 
+// Besides its values, an answer takes at most so much for each row, and so much once.
 const (
-	// workersPerCore goroutines take calls in turn, so that a call finds a stack that has already grown.
-	workersPerCore = 16
-	// writeBuffer lets several answers leave in one system call.
-	writeBuffer = 256 << 10
-	// requestWindow holds the largest request. Fixing it ends gRPC's probing with pings.
-	requestWindow = 1 << 20
-	// callsPerConnection bounds the lookups and unsent answers that one client can make a
-	// host hold. Past it they wait in the client, whose deadline or hedge then applies.
-	callsPerConnection = 256
+	rowOverhead    = 24
+	answerOverhead = 512
 )
 
-func serverOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
-		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),
-		grpc.MaxConcurrentStreams(callsPerConnection),
-		grpc.WriteBufferSize(writeBuffer),
-		grpc.StaticStreamWindowSize(requestWindow),
-		grpc.StaticConnWindowSize(requestWindow),
-		grpc.WaitForHandlers(true),
-	}
-}
-
-// valueBuffers recycles the values of answers. Allocating them would have the
-// collector run all the time, given how little headroom a host has.
-var valueBuffers = new(dirtyPool)
-
-// dirtyPool is a mem.BufferPool that does not clear its buffers, as gRPC's own do:
-// a lookup writes every byte. It has a pool for each power of two, up to 4 MiB.
-type dirtyPool [23]sync.Pool
-
-func (p *dirtyPool) Get(length int) *[]byte {
-	class := bits.Len(uint(max(length, 1) - 1))
-	if class >= len(p) {
-		return new(make([]byte, length))
-	}
-	buffer, ok := p[class].Get().(*[]byte)
-	if !ok {
-		buffer = new(make([]byte, 1<<class))
-	}
-	*buffer = (*buffer)[:length]
-	return buffer
-}
-
-func (p *dirtyPool) Put(buffer *[]byte) {
-	if class := bits.Len(uint(cap(*buffer))) - 1; class >= 0 && class < len(p) {
-		p[class].Put(buffer)
-	}
-}
-
-var valuesField = new(freshetv1.LookupResponse).ProtoReflect().Descriptor().Fields().ByName("values").Number()
-
-// codec is Protocol Buffers, except that it sends a lookup's values from where
-// they lie, as the last field, and then gives them to valueBuffers.
-type codec struct{ encoding.CodecV2 }
-
-func (c codec) Marshal(message any) (mem.BufferSlice, error) {
-	response, ok := message.(*freshetv1.LookupResponse)
-	if !ok {
-		return c.CodecV2.Marshal(message)
-	}
-	values := response.Values
-	response.Values = nil
-	size := proto.Size(response) + protowire.SizeTag(valuesField) + protowire.SizeVarint(uint64(len(values)))
-	head, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, size), response)
+// begin returns room for an answer's values, with capacity for its other fields.
+func begin(ctx context.Context, rows, valueBytes int) ([]byte, error) {
+	// A wide row or a layer is as much work as a row for each kilobyte.
+	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), valueBytes+rows*rowOverhead+answerOverhead)
 	if err != nil {
 		return nil, err
 	}
-	head = protowire.AppendVarint(protowire.AppendTag(head, valuesField, protowire.BytesType), uint64(len(values)))
-	return mem.BufferSlice{mem.SliceBuffer(head), mem.NewBuffer(&values, valueBuffers)}, nil
+	return buffer[:valueBytes], nil
+}
+
+// buffered is an answer whose values lie at the start of its call's buffer.
+type buffered struct {
+	message any
+	buffer  *admission.Buffer
+}
+
+// withBuffer takes a call's buffer to the codec, which is not told of the call.
+func withBuffer(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	call := admission.From(ctx)
+	if call == nil || call.Buffer == nil {
+		return response, err
+	}
+	if err != nil {
+		call.Buffer.Put(nil)
+		return nil, err
+	}
+	return buffered{response, call.Buffer}, nil
+}
+
+var (
+	lookupValues = valuesField(new(freshetv1.LookupResponse))
+	scanValues   = valuesField(new(freshetv1.ScanResponse))
+)
+
+func valuesField(m proto.Message) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName("values").Number()
+}
+
+// codec is Protocol Buffers, except that it sends values from where they lie, as
+// the first field, and the other fields behind them.
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(message any) (mem.BufferSlice, error) {
+	answer, ok := message.(buffered)
+	if !ok {
+		return c.CodecV2.Marshal(message)
+	}
+	switch m := answer.message.(type) {
+	case *freshetv1.LookupResponse:
+		return marshal(m, lookupValues, &m.Values, answer.buffer)
+	case *freshetv1.ScanResponse:
+		return marshal(m, scanValues, &m.Values, answer.buffer)
+	}
+	return nil, errors.New("only lookups and scans have buffers")
+}
+
+func marshal(m proto.Message, number protowire.Number, field *[]byte, buffer *admission.Buffer) (mem.BufferSlice, error) {
+	values := *field
+	*field = nil
+	head := protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.BytesType), uint64(len(values)))
+	body, err := proto.MarshalOptions{}.MarshalAppend(values, m)
+	return mem.BufferSlice{mem.SliceBuffer(head), mem.NewBuffer(&body, buffer)}, err
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/admission"
 	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/headroom"
@@ -67,6 +68,7 @@ type host struct {
 	name, address string
 	folder        disk.FS
 	port          *port.Port
+	gate          *admission.Gate
 	directory     *directory
 	metrics       metrics
 	chores        chore.Pacer
@@ -95,11 +97,12 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	listener, err := port.Listen(options.Listen, serverOptions()...)
+	h := &host{options: options, folder: folder, gate: newGate()}
+	listener, err := port.Listen(options.Listen, h.serverOptions()...)
 	if err != nil {
 		return err
 	}
-	h := &host{options: options, folder: folder, port: listener, metrics: newMetrics(listener.Metrics)}
+	h.port, h.metrics = listener, newMetrics(listener.Metrics, h.gate)
 	if h.address, err = advertised(options.Advertise, listener.Address()); err != nil {
 		return errors.Join(err, listener.Close())
 	}

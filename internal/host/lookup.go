@@ -47,9 +47,9 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: h.name,
 	}
 	if table.Dense() {
-		err = b.readLayers(table, response)
+		err = b.readLayers(ctx, table, response)
 	} else {
-		err = b.readRows(table, response)
+		err = b.readRows(ctx, table, response)
 	}
 	if err != nil {
 		return nil, h.refuse(err)
@@ -111,9 +111,11 @@ func (b *batch) fill(held *shard, table row.Table, ids []uint64) (outside uint64
 	return 0, true
 }
 
-func (b *batch) readRows(table row.Table, response *freshetv1.LookupResponse) error {
+func (b *batch) readRows(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	width := table.Width()
-	response.Values = *valueBuffers.Get(width * len(b.keys))
+	if response.Values, err = begin(ctx, len(b.keys), width*len(b.keys)); err != nil {
+		return err
+	}
 	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		into := response.Values[i*width:][:width]
@@ -122,7 +124,7 @@ func (b *batch) readRows(table row.Table, response *freshetv1.LookupResponse) er
 }
 
 // readLayers copies after the locks are gone, since a layer is replaced and never written to.
-func (b *batch) readLayers(table row.Table, response *freshetv1.LookupResponse) error {
+func (b *batch) readLayers(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	layers, size := make([][]byte, len(response.Versions)), 0
 	response.Lengths = make([]uint32, len(layers))
 	if err := b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
@@ -136,9 +138,23 @@ func (b *batch) readLayers(table row.Table, response *freshetv1.LookupResponse) 
 		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
 			size, freshetv1.MaxLookupBytes)
 	}
-	response.Values = (*valueBuffers.Get(size))[:0]
+	response.Values, err = join(ctx, layers)
+	return err
+}
+
+// join copies layers into an answer's buffer.
+func join(ctx context.Context, layers [][]byte) ([]byte, error) {
+	size := 0
 	for _, layer := range layers {
-		response.Values = append(response.Values, layer...)
+		size += len(layer)
 	}
-	return nil
+	values, err := begin(ctx, len(layers), size)
+	if err != nil {
+		return nil, err
+	}
+	values = values[:0]
+	for _, layer := range layers {
+		values = append(values, layer...)
+	}
+	return values, nil
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/admission"
 )
 
 type metrics struct {
@@ -14,8 +16,10 @@ type metrics struct {
 	failures *prometheus.CounterVec
 }
 
-func newMetrics(registry prometheus.Registerer) metrics {
+func newMetrics(registry prometheus.Registerer, gate *admission.Gate) metrics {
 	with := promauto.With(registry)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshet_lookup_unsent_bytes", Help: "Memory of answers that wait for the network."},
+		func() float64 { return float64(gate.Unsent()) })
 	return metrics{
 		rows: with.NewCounter(prometheus.CounterOpts{Name: "freshet_lookup_rows_total", Help: "Rows answered, found or not."}),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
@@ -23,7 +27,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 			Buckets: prometheus.ExponentialBuckets(10e-6, 4, 9),
 		}),
 		failures: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "freshet_lookup_failures_total", Help: "Lookups not answered, by gRPC code. Unavailable means not ready.",
+			Name: "freshet_lookup_failures_total", Help: "Lookups not answered, by gRPC code. Unavailable means not ready, and ResourceExhausted overloaded.",
 		}, []string{"code"}),
 	}
 }

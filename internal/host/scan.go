@@ -53,21 +53,30 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 	if err != nil {
 		return nil, err
 	}
+	page := &freshetv1.ScanResponse{}
+	var layers [][]byte
 	limit := 1 // a single layer can fill an answer
 	if !table.Dense() {
 		limit = min(cmp.Or(int(request.PageSize), pageBytes/table.Width()), mostRows(table))
+		if page.Values, err = begin(ctx, limit, limit*table.Width()); err != nil {
+			return nil, err
+		}
+		page.Values = page.Values[:0]
 	}
-	page := &freshetv1.ScanResponse{}
 	next, more, err := held.copies[at.partition].Scan(clock.Now, table, at.key, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}
 		page.Ids, page.Versions = append(page.Ids, table.ID(r.Key)), append(page.Versions, uint64(r.Version))
-		page.Values = append(page.Values, r.Value...)
 		if table.Dense() {
-			page.Lengths = append(page.Lengths, uint32(len(r.Value)))
+			layers, page.Lengths = append(layers, r.Value), append(page.Lengths, uint32(len(r.Value)))
+		} else {
+			page.Values = append(page.Values, r.Value...)
 		}
 	})
+	if err == nil && layers != nil {
+		page.Values, err = join(ctx, layers)
+	}
 	switch {
 	case err != nil:
 		return nil, h.refuse(err)

@@ -28,11 +28,12 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts       []string      `default:"cost,latency,failover" enum:"cost,latency,failover" help:"What to measure."`
+	Parts       []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload" help:"What to measure."`
 	Size        scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory."`
 	Rounds      int           `default:"3" help:"How often each measurement is made."`
 	Length      time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
 	Lookups     float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
+	Flooders    int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
 	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
 	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
@@ -67,7 +68,7 @@ type bench struct {
 	cursor int
 }
 
-// Run prints the figures. It fails on any wrong answer, and on any failed lookup.
+// Run prints the figures. It fails on any wrong answer, and on any lookup that fails without an overload.
 func (c *Command) Run(ctx context.Context) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the client's collections would pass for the host's delays
 	return c.run(ctx, os.Stdout)
@@ -90,7 +91,9 @@ func (c *Command) run(ctx context.Context, out io.Writer) (err error) {
 		return errors.Join(err, context.Cause(ctx))
 	}
 	defer func() { err = errors.Join(err, b.publisher.Close(), b.host.Close()) }()
-	parts := map[string]func(context.Context) error{"cost": b.measureCost, "latency": b.measureLatency, "failover": b.measureFailover}
+	parts := map[string]func(context.Context) error{
+		"cost": b.measureCost, "latency": b.measureLatency, "failover": b.measureFailover, "overload": b.measureOverload,
+	}
 	for _, name := range c.Parts {
 		if err := parts[name](ctx); err != nil {
 			return errors.Join(err, context.Cause(ctx))

@@ -56,8 +56,8 @@ func TestASmallRun(t *testing.T) {
 		t.Skip("it needs redis-server, and half a minute")
 	}
 	c := Command{
-		Parts: []string{"cost", "latency", "failover"}, Size: 2e6, Rounds: 1, Length: 500 * time.Millisecond,
-		Lookups: 50, Writes: 1000, RedisServer: "redis-server", FirstCore: -1, Out: t.TempDir(),
+		Parts: []string{"cost", "latency", "failover", "overload"}, Size: 2e6, Rounds: 1, Length: 500 * time.Millisecond,
+		Flooders: 1, Lookups: 50, Writes: 1000, RedisServer: "redis-server", FirstCore: -1, Out: t.TempDir(),
 	}
 	var out strings.Builder
 	if err := c.run(t.Context(), &out); err != nil || !strings.Contains(out.String(), "none was wrong") {

@@ -30,6 +30,7 @@ const (
 // LookupService is how hosts serve rows. Both calls answer whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
+//	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
 //	FAILED_PRECONDITION                 a row lies outside the host's shard
 //	NOT_FOUND                           the table is unknown
 //	INVALID_ARGUMENT                    the request is malformed or too large
@@ -76,6 +77,7 @@ func (c *lookupServiceClient) Scan(ctx context.Context, in *ScanRequest, opts ..
 // LookupService is how hosts serve rows. Both calls answer whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
+//	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
 //	FAILED_PRECONDITION                 a row lies outside the host's shard
 //	NOT_FOUND                           the table is unknown
 //	INVALID_ARGUMENT                    the request is malformed or too large

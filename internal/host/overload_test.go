@@ -1,0 +1,152 @@
+package host
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+func (r *region) metric(address, name string) float64 {
+	response, err := http.Get("http://" + address + "/metrics")
+	r.check(err)
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if text, found := strings.CutPrefix(lines.Text(), name+" "); found {
+			value, err := strconv.ParseFloat(text, 64)
+			r.check(err)
+			return value
+		}
+	}
+	return 0
+}
+
+// valve is a connection whose reading can be held up.
+type valve struct {
+	net.Conn
+	shut *sync.RWMutex
+}
+
+func (v valve) Read(into []byte) (int, error) {
+	v.shut.RLock()
+	defer v.shut.RUnlock()
+	return v.Conn.Read(into[:min(len(into), 1<<10)])
+}
+
+const (
+	answered = "freshet_lookup_rows_total"
+	refused  = `freshet_lookup_failures_total{code="ResourceExhausted"}`
+	unsent   = "freshet_lookup_unsent_bytes"
+)
+
+// clog has a new client ask for a layer many times and read no answer. It returns once the
+// host has dealt with every call, and the function that it returns breaks the connection.
+func (r *region) clog(address string, calls int) (end func()) {
+	var shut sync.RWMutex
+	var conn net.Conn
+	host, err := client.DialHost(r.Context(), address, grpc.WithContextDialer(func(ctx context.Context, _ string) (_ net.Conn, err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+		return valve{conn, &shut}, err
+	}))
+	r.check(err)
+	var callers sync.WaitGroup
+	callers.Go(shut.Lock) // once the read that is under way has returned
+	dealt := func() int { return int(r.metric(address, answered) + r.metric(address, refused)) }
+	before := dealt()
+	for range calls {
+		callers.Go(func() { _, _ = host.Lookup(r.Context(), "tower", []uint64{1}) })
+	}
+	end = sync.OnceFunc(func() {
+		conn.Close()
+		shut.Unlock()
+		host.Close()
+		callers.Wait()
+	})
+	r.Cleanup(end)
+	r.await(func() error {
+		if got := dealt() - before; got < calls {
+			return fmt.Errorf("the host has dealt with %d of %d calls", got, calls)
+		}
+		return nil
+	})
+	return end
+}
+
+// It is not parallel, since it weighs the heap.
+func TestClientsThatDoNotReadCostLookupsAndNotTheHost(t *testing.T) {
+	r := newRegion(t)
+	layer := bytes.Repeat([]byte{1, 2}, 4<<20)
+	r.publish(tower, map[uint64][]byte{1: layer})
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "tower", map[uint64][]byte{1: layer}))
+	heap := func() int {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return int(memory.HeapAlloc)
+	}
+
+	before, asked := heap(), 2*unsentBytes/len(layer)
+	ends := []func(){r.clog(options.Listen, asked), r.clog(options.Listen, asked)}
+	if grown := heap() - before; grown > unsentBytes {
+		t.Fatalf("two clients that read nothing took %d MB", grown>>20)
+	}
+	r.publish(items, model(100, 1))
+	r.await(r.holds(host, "items", model(100, 1)))
+
+	// Enough such clients take all the room, and a Reader then turns to another host.
+	for r.metric(options.Listen, unsent) < unsentBytes {
+		ends = append(ends, r.clog(options.Listen, 8))
+	}
+	r.readsElsewhere(options.Listen)
+
+	for _, end := range ends {
+		end()
+	}
+	r.await(func() error {
+		_, err := host.Lookup(t.Context(), "items", []uint64{1})
+		return err
+	})
+	r.await(func() error {
+		// gRPC's idle workers hold on to their last connections, so each needs a new call.
+		err := r.holds(host, "items", model(100, 1))()
+		if runtime.GC(); r.metric(options.Listen, unsent) > 0 {
+			return errors.New("the room of broken connections has not come back")
+		}
+		return err
+	})
+}
+
+// readsElsewhere starts a second host, and checks that no lookup fails though a Reader meets the full one.
+func (r *region) readsElsewhere(full string) {
+	options := r.hostOptions(whole)
+	r.startHost(options)
+	reader, err := client.NewReader(r.Context(), r.relays[:])
+	r.check(err)
+	defer reader.Close()
+	lookup := func() error {
+		_, err := reader.Lookup(r.Context(), "items", []uint64{1})
+		return err
+	}
+	r.await(lookup)
+	before := r.metric(full, refused)
+	r.await(func() error {
+		if r.check(lookup()); r.metric(full, refused) == before {
+			return fmt.Errorf("the reader has not tried %s", full)
+		}
+		return nil
+	})
+}
