@@ -20,6 +20,8 @@ const (
 	proposedBytes  = 128 << 20
 	heldBytes      = 512 << 20
 	forwardedBytes = 256 << 20
+	// readBytes is for the reads that this node answers, and again for those that it passes on.
+	readBytes = 256 << 20
 	// maxCalls is for each of the two publishing methods. A client has a stream for each group.
 	maxCalls = 4096
 	// requestOverhead keeps tiny requests from being free.
@@ -29,13 +31,14 @@ const (
 	busyPatience = time.Second
 )
 
-// intake bounds the memory of publishes. Past proposedBytes a request waits, and
+// intake bounds the memory of publishes and reads. Past proposedBytes a request waits, and
 // its stream is not read, which slows its trainer. Past heldBytes it is refused.
 //
 // Publishes that are passed on to leaders have limits of their own. Their parts
 // come back to this node, and would otherwise find the room taken by those that wait for them.
 type intake struct {
 	held, proposed, forwarded *semaphore.Weighted
+	read, readForwarded       *semaphore.Weighted
 	// calls is by method. Each call may be receiving a request that is not yet counted in bytes.
 	calls map[string]*semaphore.Weighted
 }
@@ -43,6 +46,7 @@ type intake struct {
 func newIntake() *intake {
 	return &intake{
 		held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes), forwarded: semaphore.NewWeighted(forwardedBytes),
+		read: semaphore.NewWeighted(readBytes), readForwarded: semaphore.NewWeighted(readBytes),
 		calls: map[string]*semaphore.Weighted{
 			freshetv1.PublishService_Publish_FullMethodName:        semaphore.NewWeighted(maxCalls),
 			freshetv1.PublishService_PublishToGroup_FullMethodName: semaphore.NewWeighted(maxCalls),
@@ -67,13 +71,21 @@ func (in *intake) enter(ctx context.Context, call *tap.Info) (context.Context, e
 func hold(limit *semaphore.Weighted, bytes int) (release func(), err error) {
 	weight := int64(bytes + requestOverhead)
 	if !limit.TryAcquire(weight) {
-		return nil, fmt.Errorf("%w: the node has no room for more unanswered publishes: send this one again later", group.ErrBusy)
+		return nil, fmt.Errorf("%w: the node has no room for more unanswered calls: send this one again later", group.ErrBusy)
 	}
 	return func() { limit.Release(weight) }, nil
 }
 
 // forward is hold for a publish that is about to be passed on.
 func (in *intake) forward(bytes int) (release func(), err error) { return hold(in.forwarded, bytes) }
+
+// reading is hold for the answer of a read, while it is gathered.
+func (in *intake) reading(local bool, bytes int) (release func(), err error) {
+	if local {
+		return hold(in.read, bytes)
+	}
+	return hold(in.readForwarded, bytes)
+}
 
 // admit is hold for an entry that is about to be proposed.
 func (in *intake) admit(ctx context.Context, bytes int) (release func(), err error) {

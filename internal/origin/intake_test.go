@@ -44,6 +44,22 @@ func TestPublishesThatArePassedOnLeaveRoomForTheirParts(t *testing.T) {
 	}
 }
 
+func TestReadsAreRefusedAtTheirLimitAndLeaveRoomForOthers(t *testing.T) {
+	in := newIntake()
+	for reads := 0; ; reads++ {
+		if _, err := in.reading(false, 1<<20); errors.Is(err, group.ErrBusy) {
+			break
+		} else if reads > readBytes>>20 {
+			t.Fatalf("%d reads of 1 MB were let in", reads)
+		}
+	}
+	_, ofPart := in.reading(true, 1<<20)
+	_, ofPublish := in.forward(1 << 20)
+	if err := errors.Join(ofPart, ofPublish); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestStreamsAreRefusedAtTheLimitUntilOneEnds(t *testing.T) {
 	publisher, address := startOrigin(t)
 	publisher.Close()

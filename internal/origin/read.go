@@ -18,13 +18,18 @@ func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*fre
 		return nil, invalid(fmt.Errorf("table: %w", err))
 	}
 	id := table.ID()
-	most := 1
+	most, bytes := 1, freshetv1.MaxLookupBytes
 	if !id.Dense() {
-		most = min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/id.Width())
+		most, bytes = min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/id.Width()), len(request.Ids)*id.Width()
 	}
 	if len(request.Ids) > most {
 		return nil, invalid(fmt.Errorf("ids: got %d: read at most %d of this table at a time", len(request.Ids), most))
 	}
+	release, err := o.intake.reading(request.LocalOnly, bytes)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 	defer cancel()
 	var response *freshetv1.ReadResponse
