@@ -1,6 +1,7 @@
 package ans
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/larkfeed/freshet/internal/coding/bitstack"
@@ -73,6 +74,15 @@ func (s *State) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, va
 			values[i] = tables[contexts[i]].popEscaped(r)
 		}
 	}
+}
+
+// Bits returns about how many bits a value takes.
+func (t *Table) Bits(value int32) float64 {
+	if !t.encoding(value).escaped() {
+		return stateBits - math.Log2(float64(t.shares[value+Reach]))
+	}
+	golomb := int(t.escapeBits) + 2*bits.Len64(bitstack.Fold(value)>>t.escapeBits+1) - 1
+	return stateBits - math.Log2(float64(t.shares[escape])) + float64(golomb)
 }
 
 func (t *Table) encoding(value int32) *encoding { return &t.encode[min(uint32(value+Reach), escape)] }

@@ -33,6 +33,7 @@ type Table struct {
 	decode [states]decoding
 	// escapeBits is the size of most escaped integers.
 	escapeBits uint
+	shares     [symbols]int
 }
 
 // encoding moves a state x, from states to 2*states-1, by one symbol. It sheds
@@ -57,7 +58,7 @@ type decoding struct {
 // NewTable returns the table that is shortest for the given odds.
 func NewTable(odds Odds) *Table {
 	shares := apportion(odds)
-	t := new(Table)
+	t := &Table{shares: shares}
 	var starts [symbols]int
 	start, own := 0, uint(0)
 	for symbol, share := range shares {

@@ -56,8 +56,8 @@ func (c *codes) load(w *words, base, value []byte) {
 	_, to := weight.SplitInt8(value)
 	slope := fixed(float64(from.Scale)/float64(to.Scale), point)
 	intercept := fixed((float64(from.Bias)-float64(to.Bias))/float64(to.Scale), point)
-	for i, code := range w.bases {
-		at := min(max(int64(code)*slope+intercept, 0), maxCode<<point)
+	for i := regridFast(w.bases, slope, intercept); i < len(w.bases); i++ {
+		at := min(max(int64(w.bases[i])*slope+intercept, 0), maxCode<<point)
 		nearest := (at + 1<<(point-1)) >> point
 		down := (at - nearest<<point) >> 63
 		lean := (((at-nearest<<point)^down)*leanParts + 1<<(point-1)) >> point
@@ -72,45 +72,48 @@ func fixed(x float64, point int) int64 {
 	if !(math.Abs(x) < 1<<24) {
 		return 0
 	}
-	return int64(math.Ldexp(x, point))
+	return int64(x * float64(int64(1)<<point))
 }
 
 func (c *codes) moved(w *words, _, _ []byte) (sizes, squares float64) {
-	var sum, sumOfSquares int64
-	for i, base := range w.bases {
-		step := int64(w.values[i]) - int64(base&maxCode)
+	done, sum, sumOfSquares := movedFast(w)
+	for i := done; i < len(w.bases); i++ {
+		step := int64(w.values[i]) - int64(w.bases[i]&maxCode)
 		sum += max(step, -step)
 		sumOfSquares += step * step
 	}
 	return float64(sum), float64(sumOfSquares)
 }
 
-func (c *codes) split(s scale, w *words, p *parts, stack *bitstack.Writer) {
+func (c *codes) split(s scale, w *words, p *parts) {
 	shift, _ := s.cells()
 	shift &= 7
 	c.contexts(s, w, p)
-	for i, base := range w.bases {
-		value, down := w.values[i], int32(base)>>31
+	for i := splitCodesFast(shift, w, p); i < len(w.bases); i++ {
+		base, value, down := w.bases[i], w.values[i], int32(w.bases[i])>>31
 		step := int32(value>>shift) - int32(base&maxCode>>shift)
 		p.steps[i] = (step ^ down) - down
 		p.masks[i] = 1<<shift - 1
 	}
-	if shift > 0 {
+}
+
+func (c *codes) pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer) {
+	if shift, _ := s.cells(); shift > 0 {
 		stack.PushMasked(w.values, p.masks)
 	}
 }
 
 func (c *codes) contexts(_ scale, w *words, p *parts) {
-	for i, base := range w.bases {
-		p.contexts[i] = base >> 8 % ans.Contexts
+	for i := leansFast(w, p); i < len(w.bases); i++ {
+		p.contexts[i] = w.bases[i] >> 8 % ans.Contexts
 	}
 }
 
 func (c *codes) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 	shift, _ := s.cells()
 	shift &= 7
-	for i, base := range w.bases {
-		down := int32(base) >> 31
+	for i := joinCodesFast(shift, w, p); i < len(w.bases); i++ {
+		base, down := w.bases[i], int32(w.bases[i])>>31
 		cell := base&maxCode>>shift + uint32((p.steps[i]^down)-down)
 		w.values[i], p.masks[i] = cell<<shift, 1<<shift-1
 	}
@@ -120,13 +123,13 @@ func (c *codes) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 }
 
 func (c *codes) widen(words []uint32, packed []byte) {
-	for i, code := range packed[:len(words)] {
-		words[i] = uint32(code)
+	for i := widenCodesFast(words, packed); i < len(words); i++ {
+		words[i] = uint32(packed[i])
 	}
 }
 
 func (c *codes) narrow(packed []byte, words []uint32) {
-	for i, word := range words {
-		packed[i] = byte(word)
+	for i := narrowCodesFast(packed, words); i < len(words); i++ {
+		packed[i] = byte(words[i])
 	}
 }

@@ -18,8 +18,8 @@ type Decoder struct {
 	lattice lattice
 	state   ans.State
 	columns [columns][]uint64
-	// rows and grids count the entries of the columns that have been used.
-	rows, grids int
+	// rows, lists and grids count the entries of the columns that have been used.
+	rows, lists, grids int
 
 	all, some words
 	places    places
@@ -31,15 +31,28 @@ func (d *Decoder) Start(stack *bitstack.Reader, t row.Table, rows, withBase int)
 	if rows == 0 {
 		return
 	}
-	d.stack, d.table, d.lattice, d.rows, d.grids = stack, t, lattices[t.Format()], 0, 0
+	d.stack, d.table, d.lattice, d.rows, d.lists, d.grids = stack, t, lattices[t.Format()], 0, 0, 0
 	if t.Format() != row.Int8 {
 		withBase = 0
 	}
-	for c, count := range [columns]int{formColumn: rows, scaleColumn: rows, gridScaleColumn: withBase, gridBiasColumn: withBase} {
-		d.columns[c] = column.Pop(stack, d.columns[c], count)
+	counts := [columns]int{formColumn: rows, scaleColumn: rows, gridScaleColumn: withBase, gridBiasColumn: withBase}
+	for c := range d.columns {
+		d.columns[c] = column.Pop(stack, d.columns[c], counts[c])
+		if c == formColumn {
+			counts[countColumn] = countLists(d.columns[c])
+		}
 	}
 	d.state = ans.PopState(stack)
 	d.all.resize(t.Dimension())
+}
+
+func countLists(forms []uint64) (lists int) {
+	for _, form := range forms {
+		if form >= uint64(shapes) {
+			lists++
+		}
+	}
+	return lists
 }
 
 // Pop fills value with the next row, given the base that it was pushed with.
@@ -59,7 +72,9 @@ func (d *Decoder) Pop(value, base []byte) {
 		d.lattice.narrow(value, d.all.values)
 		return
 	}
-	d.places = d.places.pop(d.stack, d.table.Dimension())
+	count := min(d.columns[countColumn][d.lists], uint64(d.table.Dimension()))
+	d.lists++
+	d.places = d.places.pop(d.stack, int(count), d.table.Dimension())
 	d.some.resize(len(d.places))
 	d.places.gather(d.some.bases, d.all.bases)
 	d.popWeights(m, &d.some)

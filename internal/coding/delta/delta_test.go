@@ -17,10 +17,10 @@ import (
 // arbitrary bits, it also shows that the worst of models loses nothing.
 func TestEveryModelWritesTheSameBitsEverywhere(t *testing.T) {
 	for format, want := range map[row.Format]uint64{
-		row.FP32: 0x266c6c5e3288b7b,
-		row.FP16: 0xdfb1e3d0ae556a0c,
-		row.BF16: 0x79efbd441b5e2106,
-		row.Int8: 0x7272a21a9615ec3a,
+		row.FP32: 0x70313ab948cd7dcf,
+		row.FP16: 0x1479c13b9a1040e6,
+		row.BF16: 0xca49790968cbc352,
+		row.Int8: 0xef73715035294039,
 	} {
 		table, random, hash := row.NewTable("items", format, 43), rand.New(rand.NewPCG(1, 2)), xxh3.New()
 		for scale := range lattices[format].maxScale() + 1 {
@@ -56,9 +56,10 @@ func roundTrip(t *testing.T, table row.Table, c choice, base, value []byte) (pus
 	var stack bitstack.Writer
 	var encoder Encoder
 	encoder.Start(&stack, table)
-	s := encoder.newSearch(base, value)
-	s.findMoved()
-	s.try(c)
+	encoder.load(base, value)
+	encoder.findMoved()
+	encoder.gatherMoved()
+	encoder.pushWeights(c)
 	encoder.describe(c, base, value)
 	encoder.Finish()
 	pushed = stack.Finish(nil)

@@ -15,6 +15,7 @@ import (
 const (
 	formColumn = iota // the shape, plus shapes if the row lists its places
 	scaleColumn
+	countColumn // of the places, for each row that lists them
 	gridScaleColumn
 	gridBiasColumn
 	columns
@@ -31,7 +32,14 @@ type Encoder struct {
 	all, some words // the row, and its weights that moved
 	places    places
 	parts     parts
-	scratch   []bitstack.Field
+	// parted says which words and cells parts was last made from.
+	parted  parting
+	scratch []bitstack.Field
+}
+
+type parting struct {
+	words *words
+	shift uint32
 }
 
 // Start begins a run.
@@ -47,14 +55,44 @@ func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 // Push pushes value, given base, which may be nil for a row of zeros. If that
 // would save nothing, it pushes nothing and returns false.
 func (e *Encoder) Push(base, value []byte) bool {
-	s := e.newSearch(base, value)
-	best := s.run(e.lattice.moved(&e.all, base, value))
-	if s.shortest+describeBits >= 8*uint(len(value)-e.table.Format().Bytes(0)) {
-		s.undo()
+	e.load(base, value)
+	best := e.choose(e.lattice.moved(&e.all, base, value))
+	height, state := e.stack.Height(), e.state
+	e.pushWeights(best)
+	if e.stack.Height()-height+describeBits >= 8*uint(len(value)-e.table.Format().Bytes(0)) {
+		e.stack.Truncate(height)
+		e.state = state
 		return false
 	}
 	e.describe(best, base, value)
 	return true
+}
+
+func (e *Encoder) load(base, value []byte) {
+	e.lattice.load(&e.all, base, value)
+	e.lattice.widen(e.all.values, value)
+	e.parted = parting{}
+}
+
+func (e *Encoder) split(w *words, s scale) {
+	if shift, _ := s.cells(); e.parted != (parting{w, shift}) {
+		e.parted = parting{w, shift}
+		e.parts.resize(len(w.bases))
+		e.lattice.split(s, w, &e.parts)
+	}
+}
+
+func (e *Encoder) pushWeights(c choice) {
+	w := &e.all
+	if c.sparse {
+		w = &e.some
+	}
+	e.split(w, c.scale)
+	e.lattice.pushOffsets(c.scale, w, &e.parts, e.stack)
+	e.state.Encode(e.stack, e.lattice.tables(c.model), e.parts.contexts, e.parts.steps, e.scratch)
+	if c.sparse {
+		e.places.push(e.stack, len(e.all.bases))
+	}
 }
 
 // describeBits is about what a row's entries in the columns cost.
@@ -65,6 +103,7 @@ func (e *Encoder) describe(c choice, base, value []byte) {
 	form := uint64(c.shape)
 	if c.sparse {
 		form += uint64(shapes)
+		e.columns[countColumn] = append(e.columns[countColumn], uint64(len(e.places)))
 	}
 	e.columns[formColumn] = append(e.columns[formColumn], form)
 	e.columns[scaleColumn] = append(e.columns[scaleColumn], uint64(c.scale))

@@ -26,7 +26,7 @@ func Estimate(t row.Table, base, value []byte, steps weight.Steps) int {
 	var bits float64
 	if f, ok := lattices[t.Format()].(*floats); ok {
 		surveyed := min(len(value), longSurvey)
-		if likelyShape(sizes, float64(steps.Squares), t.Dimension()) == gaussian {
+		if seemsGaussian(sizes, float64(steps.Squares), t.Dimension()) {
 			surveyed = min(surveyed, shortSurvey)
 		}
 		share, spacing := f.survey(base[:surveyed], value[:surveyed])

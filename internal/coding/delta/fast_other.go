@@ -9,3 +9,11 @@ func (r ruler) contextsFast(*words, *parts) int { return 0 }
 func (r ruler) joinFast(*words, *parts) int     { return 0 }
 func widenFast([]uint32, []byte) int            { return 0 }
 func narrowFast([]byte, []uint32) int           { return 0 }
+
+func regridFast([]uint32, int64, int64) int             { return 0 }
+func movedFast(*words) (done int, sizes, squares int64) { return 0, 0, 0 }
+func splitCodesFast(uint32, *words, *parts) int         { return 0 }
+func joinCodesFast(uint32, *words, *parts) int          { return 0 }
+func leansFast(*words, *parts) int                      { return 0 }
+func widenCodesFast([]uint32, []byte) int               { return 0 }
+func narrowCodesFast([]byte, []uint32) int              { return 0 }

@@ -70,7 +70,7 @@ func (r ruler) setOpen(p *parts, i int, open uint32) {
 	}
 }
 
-func (f *floats) split(s scale, w *words, p *parts, stack *bitstack.Writer) {
+func (f *floats) split(s scale, w *words, p *parts) {
 	r := f.ruler(s)
 	clear(p.nearZero)
 	for i := r.splitFast(w, p); i < len(w.bases); i++ {
@@ -79,6 +79,10 @@ func (f *floats) split(s scale, w *words, p *parts, stack *bitstack.Writer) {
 		p.contexts[i], p.steps[i] = context, to-from
 		r.setOpen(p, i, open)
 	}
+}
+
+func (f *floats) pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer) {
+	r := f.ruler(s)
 	for at := len(p.nearZero) - 1; at >= 0; at-- {
 		for set := p.nearZero[at]; set != 0; {
 			i := bits.Len8(set) - 1

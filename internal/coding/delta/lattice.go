@@ -25,8 +25,9 @@ type lattice interface {
 	maxScale() scale
 	tables(model) *ans.Tables
 
-	// split fills p from w, and pushes the offsets.
-	split(s scale, w *words, p *parts, stack *bitstack.Writer)
+	// split fills p from w, and pushOffsets follows it.
+	split(s scale, w *words, p *parts)
+	pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer)
 	// contexts fills p's contexts from w's bases.
 	contexts(s scale, w *words, p *parts)
 	// join follows contexts. It pops the offsets, and with p's steps fills w's values.

@@ -6,8 +6,8 @@ import (
 	"github.com/larkfeed/freshet/internal/coding/bitstack"
 )
 
-// places lists, in ascending order, some of a row's weights. It is sent as its
-// length and the gaps in it, or those of its complement if that is shorter.
+// places lists, in ascending order, some of a row's weights. It is sent as
+// the gaps in it, or those of its complement if that is shorter.
 type places []uint16
 
 // complement appends to dst the places below dimension that p lacks.
@@ -27,6 +27,14 @@ func gapBits(count, dimension int) uint {
 	return uint(bits.Len(uint(dimension * 3 / (8 * (count + 1)))))
 }
 
+// bits returns about what the list and its length take.
+func (p places) bits(dimension int) float64 {
+	const lengthBits = 5
+	listed := min(len(p), dimension-len(p))
+	lowBits := gapBits(listed, dimension)
+	return float64(listed)*(float64(lowBits)+0.6) + float64((dimension-listed)*listed/(listed+1)>>lowBits) + lengthBits
+}
+
 // push may use the spare capacity of p.
 func (p places) push(w *bitstack.Writer, dimension int) {
 	count := len(p)
@@ -40,12 +48,10 @@ func (p places) push(w *bitstack.Writer, dimension int) {
 	if len(p) > 0 {
 		w.PushRice(uint64(p[0]), lowBits)
 	}
-	w.PushUniform(uint64(count), uint64(dimension))
 }
 
 // pop is the inverse of push. Whatever it reads, all places are below dimension.
-func (p places) pop(r *bitstack.Reader, dimension int) places {
-	count := int(r.PopUniform(uint64(dimension)))
+func (p places) pop(r *bitstack.Reader, count, dimension int) places {
 	listed := min(count, dimension-count)
 	lowBits := gapBits(listed, dimension)
 	p = p[:0]
