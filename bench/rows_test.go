@@ -29,12 +29,18 @@ func BenchmarkSteady(b *testing.B) {
 	c.converge()
 }
 
-// BenchmarkCut stops every relay for half an hour of the model's time, with a
-// quarter of the model's size allowed for bases.
+// BenchmarkCut stops every relay for half an hour of the model's time, with half the
+// model's size allowed for feeds, which is less than they would take. No origin node
+// may grow by more than that over its size under the same load with no backlog.
 func BenchmarkCut(b *testing.B) {
 	p := reference(b)
-	p.settings = fmt.Sprintf("feeds: {memory: %dMB}", *size/4)
+	limit := p.bytes / 2
+	p.settings = fmt.Sprintf("feeds: {memory: %dB}", limit)
 	c := load(b, p)
+	c.setBudgets(unlimited)
+	var without float64
+	c.run(5*time.Minute, func() { without = c.usage(c.Origins).resident })
+	c.setBudgets(p.budget)
 	c.run(10*time.Minute, func() {})
 	signal := func(signal syscall.Signal) {
 		for _, relay := range c.allRelays() {
@@ -42,9 +48,17 @@ func BenchmarkCut(b *testing.B) {
 		}
 	}
 	signal(syscall.SIGSTOP)
-	c.measure(30 * time.Minute)
+	peak := c.measure(30 * time.Minute)["origin"]
 	signal(syscall.SIGCONT)
 	c.converge()
+	c.run(5*time.Minute, func() {})
+	c.converge()
+	b.ReportMetric(without/float64(p.bytes), "origin-before")
+	b.ReportMetric(c.usage(c.Origins).resident/float64(p.bytes), "origin-after")
+	b.ReportMetric((peak-without)/float64(limit), "of-limit")
+	if peak-without > float64(limit) {
+		b.Errorf("an origin node grew by %.0f bytes, with a limit of %d", peak-without, limit)
+	}
 }
 
 // BenchmarkGrowth puts the same load on a small table and a large one. Rows have

@@ -32,7 +32,7 @@ func (c *cluster) usage(processes []*local.Process) (sum usage) {
 
 // measure runs for a span of model time, and reports what each role spent.
 // Memory is the highest of a sample each model minute, over the bytes of the rows.
-func (c *cluster) measure(span time.Duration) {
+func (c *cluster) measure(span time.Duration) (peak map[string]float64) {
 	roles := map[string][]*local.Process{"origin": c.Origins, "relay": c.allRelays(), "host": c.Hosts}
 	before, peak := map[string]usage{}, map[string]float64{}
 	for role, processes := range roles {
@@ -58,4 +58,5 @@ func (c *cluster) measure(span time.Duration) {
 		c.b.ReportMetric(peak[role]/float64(c.bytes), role+"-memory")
 		c.b.ReportMetric((after.written-before[role].written)/float64(len(processes))/published, role+"-disk")
 	}
+	return peak
 }
