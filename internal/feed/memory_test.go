@@ -64,7 +64,12 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	p.session(p.from.Rows.Frontier)
 	p.from.Settle()
 	p.from.Settle()
-	if kept, used := weigh(p.from)-before, p.from.account.memory.Used(); kept > limit/8 || used > 0 {
+	// The coder has built its tables since before, so weigh the feed by doing away with it.
+	with, used := weigh(p.from), p.from.account.memory.Used()
+	p.feed.Close()
+	*p.feed = Feed{}
+	p.from.bases.close()
+	if kept := with - weigh(p.from); kept > limit/8 || used > 0 {
 		t.Errorf("after the cut, feeds keep %d bytes and are charged for %d", kept, used)
 	}
 }

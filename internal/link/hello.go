@@ -13,7 +13,7 @@ import (
 
 // protocol rises with every change to frames that an older node would misread.
 // The hello's own layout never changes, so any two releases can say why they disagree.
-const protocol = 1
+const protocol = 2
 
 const maxHello = 2048
 
