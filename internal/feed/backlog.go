@@ -21,38 +21,25 @@ type lack struct {
 	base base
 	// bytes is about what the row costs to send.
 	bytes uint32
-	// importance is the sum of what the trainer gave the changes that are lacked.
-	importance  float32
+	// counted is where the backlog counts the row's floor.
+	counted     frontier.Counter
 	heldDeleted bool
 }
 
 // backlog is the rows that a receiver lacks. It alone decides how far the
 // frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	lacks   paged.Array[lack] // by ticket
-	tickets tickets
-	byTable []ticketMap
-	floors  frontier.Floors
-	rows    int
-	bytes   int64
+	finder
+	lacks paged.Array[lack] // by ticket
+	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
+	importances paged.Array[float32]
+	tickets     tickets
+	floors      frontier.Floors
+	rows        int
+	bytes       int64
 }
 
 func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
-
-// find returns a row's ticket, or priority.NoTicket if it is not waiting.
-func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
-	if int(ref.Table) >= len(b.byTable) {
-		return priority.NoTicket, false
-	}
-	return b.byTable[ref.Table].find(ref.Slot)
-}
-
-// prefetch prepares for a find.
-func (b *backlog) prefetch(ref priority.Ref) {
-	if int(ref.Table) < len(b.byTable) {
-		b.byTable[ref.Table].prefetch(ref.Slot)
-	}
-}
 
 // from yields the entries from a ticket on. The loop's body may change the backlog.
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
@@ -66,13 +53,10 @@ func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 }
 
 func (b *backlog) add(entry lack) priority.Ticket {
-	for int(entry.ref.Table) >= len(b.byTable) {
-		b.byTable = append(b.byTable, ticketMap{})
-	}
 	ticket := b.tickets.take()
+	entry.counted = b.floors.Add(entry.floor)
 	*b.at(ticket) = entry
-	b.byTable[entry.ref.Table].add(entry.ref.Slot, ticket)
-	b.floors.Add(entry.floor)
+	b.list(entry.ref, ticket)
 	b.rows++
 	b.bytes += int64(entry.bytes)
 	return ticket
@@ -86,9 +70,29 @@ func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
 
 func (b *backlog) remove(ticket priority.Ticket) {
 	entry := b.at(ticket)
-	b.byTable[entry.ref.Table].remove(entry.ref.Slot)
-	b.floors.Remove(entry.floor)
+	b.unlist(entry.ref)
+	b.floors.Remove(entry.counted)
+	if b.importances.Get(uint32(ticket)) != 0 {
+		*b.importances.At(uint32(ticket)) = 0
+	}
 	b.rows--
 	b.bytes -= int64(entry.bytes)
 	b.tickets.release(ticket)
+}
+
+// trim frees the memory of tickets from end on.
+func (b *backlog) trim(end priority.Ticket) {
+	b.lacks.Trim(uint32(end))
+	b.importances.Trim(uint32(end))
+}
+
+// close empties the backlog, and gives up its column.
+func (b *backlog) close() {
+	if b.roll != nil {
+		for _, entry := range b.from(0) {
+			b.unlist(entry.ref)
+		}
+		b.roll.joined[b.column] = false
+	}
+	*b = backlog{}
 }

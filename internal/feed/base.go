@@ -65,6 +65,19 @@ func (b *bases) prefetch(table uint32, name base, whole bool) {
 	}
 }
 
+// prefetchRoom prepares for so many calls of keep.
+func (b *bases) prefetchRoom(table uint32, count int) {
+	if int(table) >= len(b.tables) || b.tables[table] == nil {
+		return
+	}
+	t := b.tables[table]
+	for number := range t.numbers.upcoming(count) {
+		if uint32(number) < t.Len() {
+			t.Prefetch(uint32(number), true)
+		}
+	}
+}
+
 // retain adds a user, and reports whether there was room for one.
 func (b *bases) retain(table uint32, name base) bool {
 	users := &b.tables[table].At(uint32(name - 1))[0]

@@ -55,7 +55,7 @@ func (f *Feed) requeue(now time.Duration) {
 func (f *Feed) reschedule(now time.Duration, ticket priority.Ticket) {
 	p, entry := f.partition, f.backlog.at(ticket)
 	current := p.row(entry.ref)
-	arrival := Arrival{Born: f.born(entry.floor), Importance: entry.importance}
+	arrival := Arrival{Born: f.born(entry.floor), Importance: f.backlog.importances.Get(uint32(ticket))}
 	item := f.measure(&change{Arrival: arrival, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}, entry.base)
 	item.New = entry.heldDeleted
 	f.schedule(now, ticket, item)

@@ -48,12 +48,18 @@ type Options struct {
 	// Delta codes rows against the receiver's values, and compresses those that have none.
 	Delta bool
 	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
+	// Such feeds are few and long-lived, so they share a roll.
 	Noted bool
 }
 
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
 	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, noted: options.Noted}
+	if options.Noted {
+		if column, ok := p.roll.join(); ok {
+			feed.backlog.finder = finder{roll: &p.roll, column: column}
+		}
+	}
 	feed.StandBy()
 	p.feeds = append(p.feeds, feed)
 	return feed
@@ -89,7 +95,8 @@ func (f *Feed) Close() {
 	for _, entry := range f.backlog.from(0) {
 		f.partition.bases.release(entry.ref.Table, entry.base)
 	}
-	f.backlog, f.spill, f.sender = backlog{}, spill{}, nil
+	f.backlog.close()
+	f.spill, f.sender = spill{}, nil
 	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
 }
 
@@ -155,7 +162,7 @@ func (f *Feed) record(c *change) {
 		ticket = f.add(entry)
 	}
 	if c.Importance > 0 {
-		f.backlog.at(ticket).importance += c.Importance
+		*f.backlog.importances.At(uint32(ticket)) += c.Importance
 	}
 	if f.standby {
 		return
@@ -240,7 +247,7 @@ func (f *Feed) forget(ref priority.Ref) {
 	// Some room is kept, so that a short backlog that comes and goes allocates nothing.
 	const spare = 4 * paged.PageSize
 	if end := f.backlog.tickets.end(); ticket >= max(end, spare) {
-		f.backlog.lacks.Trim(uint32(end + spare))
+		f.backlog.trim(end + spare)
 		f.queue.Trim(end + spare)
 	}
 }

@@ -25,6 +25,7 @@ type Partition struct {
 	planner *priority.Planner
 	account account
 	bases   bases
+	roll    roll
 	feeds   []*Feed
 }
 

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/larkfeed/freshet/internal/prefetch"
+	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
 	"github.com/larkfeed/freshet/internal/store"
@@ -19,35 +20,54 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	for _, slot := range slots {
 		table.PrefetchRow(slot, true)
 		p.planner.Prefetch(refOf(table, slot))
+		p.roll.prefetch(refOf(table, slot))
 	}
 	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows {
+		if feed.backlog.rows > cachedRows && feed.backlog.roll == nil {
 			feed.prefetchTickets(table, slots)
 		}
 	}
+	newBases := 0
+	for _, feed := range p.feeds {
+		if feed.backlog.rows > cachedRows {
+			newBases = max(newBases, feed.prefetchWrites(table, slots))
+		}
+	}
+	p.bases.prefetchRoom(table.Number, newBases)
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows && !feed.standby {
-			feed.prefetchEntries(table, slots)
 			feed.prefetchBases(table, slots, true)
 		}
+	}
+}
+
+// prefetchWrites asks for the entries that writes will change or make, and returns how many they will make.
+func (f *Feed) prefetchWrites(table *rowset.Table, slots []store.Slot) (made int) {
+	for _, slot := range slots {
+		ticket, waiting := f.backlog.find(refOf(table, slot))
+		if !waiting {
+			made++
+		}
+		if !f.standby {
+			f.prefetchEntry(refOf(table, slot), ticket)
+		}
+	}
+	for ticket := range f.backlog.tickets.upcoming(made) {
+		f.prefetchEntry(priority.Ref{}, ticket)
+	}
+	return made
+}
+
+func (f *Feed) prefetchEntry(ref priority.Ref, ticket priority.Ticket) {
+	f.backlog.lacks.Prefetch(uint32(ticket))
+	if !f.standby {
+		f.queue.Prefetch(ref, ticket)
 	}
 }
 
 func (f *Feed) prefetchTickets(table *rowset.Table, slots []store.Slot) {
 	for _, slot := range slots {
 		f.backlog.prefetch(refOf(table, slot))
-	}
-}
-
-func (f *Feed) prefetchEntries(table *rowset.Table, slots []store.Slot) {
-	for _, slot := range slots {
-		ticket, waiting := f.backlog.find(refOf(table, slot))
-		if waiting {
-			f.backlog.lacks.Prefetch(uint32(ticket))
-		}
-		if !f.standby {
-			f.queue.Prefetch(refOf(table, slot), ticket)
-		}
 	}
 }
 
@@ -67,7 +87,10 @@ func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []r
 		table.PrefetchRow(slot, false)
 	}
 	f.prefetchTickets(table, slots)
-	f.prefetchEntries(table, slots)
+	for _, slot := range slots {
+		ticket, _ := f.backlog.find(refOf(table, slot))
+		f.prefetchEntry(refOf(table, slot), ticket)
+	}
 	return slots
 }
 
@@ -82,4 +105,13 @@ func (f *Feed) prefetchForSending(entry lack) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), true)
 	f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
 	f.backlog.prefetch(entry.ref)
+}
+
+func (f *Feed) prefetchForSaving(entry *lack) {
+	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), false)
+	f.backlog.prefetch(entry.ref)
+	// Most bases are shared, and go with the first feed.
+	if f == f.partition.feeds[0] {
+		f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
+	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/larkfeed/freshet/internal/prefetch"
@@ -40,6 +41,25 @@ func (t *tickets) take() priority.Ticket {
 		t.full[word/64] |= 1 << (word % 64)
 	}
 	return priority.Ticket(64*word + bit)
+}
+
+// upcoming yields what the next calls of take will return, as far as those are gaps below the end.
+func (t *tickets) upcoming(count int) iter.Seq[priority.Ticket] {
+	return func(yield func(priority.Ticket) bool) {
+		for i := t.firstRoomy; i < len(t.full); i++ {
+			for roomy := ^t.full[i]; roomy != 0; roomy &= roomy - 1 {
+				word := 64*i + bits.TrailingZeros64(roomy)
+				if word >= len(t.taken) {
+					return
+				}
+				for free := ^t.taken[word]; free != 0; free &= free - 1 {
+					if count--; count < 0 || !yield(priority.Ticket(64*word+bits.TrailingZeros64(free))) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 func (t *tickets) release(ticket priority.Ticket) {

@@ -13,29 +13,57 @@ import (
 // Rows that changed together share a floor, so the heap sees one entry for
 // each publish, not for each row. The zero value is empty.
 type Floors struct {
-	// counts has exactly the versions in lowest. A count may be zero.
-	counts map[row.Version]int
-	lowest versionHeap
+	// counters has exactly the versions in lowest. A count may be zero.
+	counters map[row.Version]Counter
+	lowest   floorHeap
+	counts   []uint32 // by counter
+	unused   []Counter
+	// last spares the rows of one publish a look in the map. It is good while its count is not zero.
+	last floor
+}
+
+// Counter names the count of rows at one floor.
+type Counter uint32
+
+type floor struct {
+	version row.Version
+	counter Counter
 }
 
 // Add counts one more row at a floor.
-func (f *Floors) Add(floor row.Version) {
-	if f.counts == nil {
-		f.counts = map[row.Version]int{}
+func (f *Floors) Add(version row.Version) Counter {
+	if len(f.lowest) == 0 || f.last.version != version || f.counts[f.last.counter] == 0 {
+		f.last = floor{version, f.counterOf(version)}
 	}
-	known := len(f.counts)
-	if f.counts[floor]++; len(f.counts) > known {
-		heap.Push(&f.lowest, floor)
-	}
+	f.counts[f.last.counter]++
+	return f.last.counter
 }
 
-// Remove undoes an Add.
-func (f *Floors) Remove(floor row.Version) {
-	if f.counts[floor]--; floor != f.lowest[0] {
+func (f *Floors) counterOf(version row.Version) Counter {
+	if counter, known := f.counters[version]; known {
+		return counter
+	}
+	if f.counters == nil {
+		f.counters = map[row.Version]Counter{}
+	}
+	if len(f.unused) == 0 {
+		f.unused, f.counts = append(f.unused, Counter(len(f.counts))), append(f.counts, 0)
+	}
+	counter := f.unused[len(f.unused)-1]
+	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], counter
+	heap.Push(&f.lowest, floor{version, counter})
+	return counter
+}
+
+// Remove undoes the Add that returned a counter.
+func (f *Floors) Remove(counter Counter) {
+	if f.counts[counter]--; f.counts[counter] > 0 {
 		return
 	}
-	for len(f.lowest) > 0 && f.counts[f.lowest[0]] == 0 {
-		delete(f.counts, heap.Pop(&f.lowest).(row.Version))
+	for len(f.lowest) > 0 && f.counts[f.lowest[0].counter] == 0 {
+		gone := heap.Pop(&f.lowest).(floor)
+		delete(f.counters, gone.version)
+		f.unused = append(f.unused, gone.counter)
 	}
 }
 
@@ -44,7 +72,7 @@ func (f *Floors) Lowest(limit row.Version) row.Version {
 	if len(f.lowest) == 0 {
 		return limit
 	}
-	return min(f.lowest[0], limit)
+	return min(f.lowest[0].version, limit)
 }
 
 // Len returns how many floors are remembered.
@@ -54,20 +82,20 @@ func (f *Floors) Len() int { return len(f.lowest) }
 func (f *Floors) Below(limit row.Version) int { return f.below(limit, 0) }
 
 func (f *Floors) below(limit row.Version, at int) int {
-	if at >= len(f.lowest) || f.lowest[at] >= limit {
+	if at >= len(f.lowest) || f.lowest[at].version >= limit {
 		return 0
 	}
-	return f.counts[f.lowest[at]] + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
+	return int(f.counts[f.lowest[at].counter]) + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
 }
 
-type versionHeap []row.Version
+type floorHeap []floor
 
-func (h versionHeap) Len() int           { return len(h) }
-func (h versionHeap) Less(i, j int) bool { return h[i] < h[j] }
-func (h versionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *versionHeap) Push(v any)        { *h = append(*h, v.(row.Version)) }
+func (h floorHeap) Len() int           { return len(h) }
+func (h floorHeap) Less(i, j int) bool { return h[i].version < h[j].version }
+func (h floorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *floorHeap) Push(v any)        { *h = append(*h, v.(floor)) }
 
-func (h *versionHeap) Pop() any {
+func (h *floorHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last

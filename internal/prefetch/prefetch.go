@@ -10,18 +10,25 @@ import "unsafe"
 // Batch is about how many rows are worth asking for at once.
 const Batch = 32
 
-// Value asks for the cache line in which a value begins.
-func Value[T any](value *T) { line(unsafe.Pointer(value)) }
+const lineBytes = 64
+
+// Value asks for an element of an array, which is no larger than a cache line.
+func Value[T any](value *T) {
+	line(unsafe.Pointer(value))
+	if size := unsafe.Sizeof(*value); size&(size-1) != 0 { // so it may lie across two
+		line(unsafe.Add(unsafe.Pointer(value), size-1))
+	}
+}
 
 // Bytes asks for the start of a slice. Beyond that the processor sees the
 // pattern and fetches ahead by itself.
 func Bytes(data []byte) {
-	const lineBytes, mostLines = 64, 5
+	const mostLines = 5
 	end := min(len(data), mostLines*lineBytes)
 	for offset := 0; offset < end; offset += lineBytes {
-		Value(&data[offset])
+		line(unsafe.Pointer(&data[offset]))
 	}
 	if end > 0 {
-		Value(&data[end-1])
+		line(unsafe.Pointer(&data[end-1]))
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/rowset"
@@ -36,13 +38,20 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	return frontier, err
 }
 
-func (c *Copy) saveBacklog(w io.Writer, region *regionFeed) error {
+func (c *Copy) saveBacklog(w io.Writer, region *regionFeed) (err error) {
+	backlog := &wire.Backlog{Region: region.site}
+	var encoded []byte
 	for next := 0; ; {
 		c.mu.RLock()
-		backlog := &wire.Backlog{Region: region.site, TrackedFrom: uint64(region.trackedFrom)}
-		backlog.Lacks, next = region.feed.SaveBacklog(next)
+		backlog.TrackedFrom = uint64(region.trackedFrom)
+		backlog.Entries, next = region.feed.SaveBacklog(backlog.Entries[:0], next)
 		c.mu.RUnlock()
-		if _, err := protodelim.MarshalTo(w, backlog); err != nil || len(backlog.Lacks) == 0 {
+		// As protodelim would write it, but for the garbage.
+		encoded, err = proto.MarshalOptions{}.MarshalAppend(binary.AppendUvarint(encoded[:0], uint64(proto.Size(backlog))), backlog)
+		if err == nil {
+			_, err = w.Write(encoded)
+		}
+		if err != nil || len(backlog.Entries) == 0 {
 			return err
 		}
 	}
@@ -83,7 +92,9 @@ func (c *contents) loadBacklogs(now time.Duration, r *bufio.Reader) error {
 		}
 		if region := c.region(backlog.Region); region != nil {
 			region.trackedFrom = row.Version(backlog.TrackedFrom)
-			region.feed.LoadBacklog(backlog.Lacks)
+			if err := region.feed.LoadBacklog(backlog.Entries); err != nil {
+				return fmt.Errorf("read a partition's backlog: %w", err)
+			}
 		}
 	}
 }

@@ -1496,8 +1496,9 @@ type Backlog struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The feed had seen every change above this version.
-	TrackedFrom   uint64  `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
-	Lacks         []*Lack `protobuf:"bytes,3,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	TrackedFrom uint64 `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
+	// As feed.SaveBacklog packs them.
+	Entries       []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,94 +1547,9 @@ func (x *Backlog) GetTrackedFrom() uint64 {
 	return 0
 }
 
-func (x *Backlog) GetLacks() []*Lack {
+func (x *Backlog) GetEntries() []byte {
 	if x != nil {
-		return x.Lacks
-	}
-	return nil
-}
-
-type Lack struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Table       uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Key         uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
-	Floor       uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	Held        uint64                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	HeldDeleted bool                   `protobuf:"varint,5,opt,name=held_deleted,json=heldDeleted,proto3" json:"held_deleted,omitempty"`
-	// Left out if an earlier region has the same one.
-	Base          []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lack) Reset() {
-	*x = Lack{}
-	mi := &file_wire_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lack) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lack) ProtoMessage() {}
-
-func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lack.ProtoReflect.Descriptor instead.
-func (*Lack) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Lack) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *Lack) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *Lack) GetFloor() uint64 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
-}
-
-func (x *Lack) GetHeld() uint64 {
-	if x != nil {
-		return x.Held
-	}
-	return 0
-}
-
-func (x *Lack) GetHeldDeleted() bool {
-	if x != nil {
-		return x.HeldDeleted
-	}
-	return false
-}
-
-func (x *Lack) GetBase() []byte {
-	if x != nil {
-		return x.Base
+		return x.Entries
 	}
 	return nil
 }
@@ -1746,18 +1662,11 @@ const file_wire_proto_rawDesc = "" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"n\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\"d\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
-	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12(\n" +
-	"\x05lacks\x18\x03 \x03(\v2\x12.freshet.wire.LackR\x05lacks\"\x8f\x01\n" +
-	"\x04Lack\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
-	"\fheld_deleted\x18\x05 \x01(\bR\vheldDeleted\x12\x12\n" +
-	"\x04base\x18\x06 \x01(\fR\x04baseB+Z)github.com/larkfeed/freshet/internal/wireb\x06proto3"
+	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +
+	"\aentries\x18\x04 \x01(\fR\aentriesJ\x04\b\x03\x10\x04B+Z)github.com/larkfeed/freshet/internal/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -1771,7 +1680,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Offer)(nil),       // 1: freshet.wire.Offer
@@ -1793,7 +1702,6 @@ var file_wire_proto_goTypes = []any{
 	(*Note)(nil),        // 17: freshet.wire.Note
 	(*Delivery)(nil),    // 18: freshet.wire.Delivery
 	(*Backlog)(nil),     // 19: freshet.wire.Backlog
-	(*Lack)(nil),        // 20: freshet.wire.Lack
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -1814,12 +1722,11 @@ var file_wire_proto_depIdxs = []int32{
 	10, // 15: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
 	10, // 16: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
 	18, // 17: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	20, // 18: freshet.wire.Backlog.lacks:type_name -> freshet.wire.Lack
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1847,7 +1754,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
