@@ -25,7 +25,7 @@ const (
 	// entryBytes is the most that a waiting row takes in one feed, with the collector's
 	// tenth. A follower is charged for a place in a queue too, since it may come to lead.
 	entryBytes                  = (int64(unsafe.Sizeof(lack{})) + importanceBytes + mapBytes + queueBytes) * 11 / 10
-	importanceBytes, queueBytes = 4, 36
+	importanceBytes, queueBytes = 4, 48
 	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
 	mapBytes = 28
 	// goMapBytes is about what a floor, or a row that the receiver is ahead in, takes.

@@ -35,7 +35,11 @@ func (f *Feed) delivered(now time.Duration, ref priority.Ref, held holding) {
 // TakeDeliveries returns the rows sent since the last call.
 func (f *Feed) TakeDeliveries() []byte {
 	taken := f.deliveries
-	f.deliveries = nil
+	if len(taken) == 0 {
+		f.deliveries = nil
+		return nil
+	}
+	f.deliveries = make([]byte, 0, len(taken)+len(taken)/4)
 	return taken
 }
 

@@ -24,7 +24,9 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	}
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows && feed.backlog.roll == nil {
-			feed.prefetchTickets(table, slots)
+			for _, slot := range slots {
+				feed.backlog.prefetch(refOf(table, slot))
+			}
 		}
 	}
 	newBases := 0
@@ -44,30 +46,24 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 // prefetchWrites asks for the entries that writes will change or make, and returns how many they will make.
 func (f *Feed) prefetchWrites(table *rowset.Table, slots []store.Slot) (made int) {
 	for _, slot := range slots {
-		ticket, waiting := f.backlog.find(refOf(table, slot))
-		if !waiting {
+		switch ticket, waiting := f.backlog.find(refOf(table, slot)); {
+		case !waiting:
 			made++
-		}
-		if !f.standby {
-			f.prefetchEntry(refOf(table, slot), ticket)
+			f.queue.PrefetchRow(refOf(table, slot))
+		case !f.standby:
+			f.prefetchEntry(ticket)
 		}
 	}
 	for ticket := range f.backlog.tickets.upcoming(made) {
-		f.prefetchEntry(priority.Ref{}, ticket)
+		f.prefetchEntry(ticket)
 	}
 	return made
 }
 
-func (f *Feed) prefetchEntry(ref priority.Ref, ticket priority.Ticket) {
+func (f *Feed) prefetchEntry(ticket priority.Ticket) {
 	f.backlog.lacks.Prefetch(uint32(ticket))
 	if !f.standby {
-		f.queue.Prefetch(ref, ticket)
-	}
-}
-
-func (f *Feed) prefetchTickets(table *rowset.Table, slots []store.Slot) {
-	for _, slot := range slots {
-		f.backlog.prefetch(refOf(table, slot))
+		f.queue.Prefetch(ticket)
 	}
 }
 
@@ -85,11 +81,13 @@ func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []r
 	slots = table.Guess(slots, keys)
 	for _, slot := range slots {
 		table.PrefetchRow(slot, false)
+		f.backlog.prefetch(refOf(table, slot))
+		f.queue.PrefetchRow(refOf(table, slot))
 	}
-	f.prefetchTickets(table, slots)
 	for _, slot := range slots {
-		ticket, _ := f.backlog.find(refOf(table, slot))
-		f.prefetchEntry(refOf(table, slot), ticket)
+		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
+			f.prefetchEntry(ticket)
+		}
 	}
 	return slots
 }

@@ -31,18 +31,20 @@ func (r *roll) join() (column int, ok bool) {
 
 // cell returns nil if no row of its page has ever waited.
 func (r *roll) cell(ref priority.Ref, column int) *priority.Ticket {
-	if int(ref.Table) >= len(r.tables) || int(ref.Slot/paged.PageSize) >= len(r.tables[ref.Table]) {
+	page, offset := paged.Locate(ref.Slot)
+	if int(ref.Table) >= len(r.tables) || page >= len(r.tables[ref.Table]) {
 		return nil
 	}
-	return &r.tables[ref.Table][ref.Slot/paged.PageSize][int(ref.Slot%paged.PageSize)*len(r.joined)+column]
+	return &r.tables[ref.Table][page][offset*len(r.joined)+column]
 }
 
 func (r *roll) grow(ref priority.Ref) {
 	for int(ref.Table) >= len(r.tables) {
 		r.tables = append(r.tables, nil)
 	}
-	for pages := &r.tables[ref.Table]; int(ref.Slot/paged.PageSize) >= len(*pages); {
-		*pages = append(*pages, make([]priority.Ticket, paged.PageSize*len(r.joined)))
+	page, _ := paged.Locate(ref.Slot)
+	for pages := &r.tables[ref.Table]; page >= len(*pages); {
+		*pages = append(*pages, make([]priority.Ticket, paged.Size(len(*pages))*len(r.joined)))
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/coding"
+	"github.com/larkfeed/freshet/internal/prefetch"
+	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -21,18 +23,7 @@ type Scratch struct {
 func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	f := s.feed
 	f.recall(now, min(pace.Bytes, maxBlockBytes))
-	chosen := scratch.chosen[:0]
-	for bytes, raw := 0, 0; bytes < pace.Bytes && raw < maxBlockBytes; {
-		ticket, more := f.queue.Pop(now, pace.BytesPerSecond)
-		if !more {
-			break
-		}
-		entry := *f.backlog.at(ticket)
-		f.prefetchForSending(entry)
-		chosen = append(chosen, entry)
-		bytes += int(entry.bytes)
-		raw += f.partition.table(entry.ref).ID().Width()
-	}
+	chosen := f.choose(now, pace, scratch.chosen[:0])
 	scratch.chosen = chosen
 	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })
 	for len(chosen) > 0 {
@@ -44,6 +35,33 @@ func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out 
 		chosen = chosen[run:]
 	}
 	return out
+}
+
+// choose appends a message's worth of the rows whose turn it is. It takes as
+// many at once as are sure to fit, so that it waits for their entries together.
+func (f *Feed) choose(now time.Duration, pace Pace, chosen []lack) []lack {
+	widest := keyAndVersionBytes
+	for _, table := range f.partition.Rows.Tables() {
+		widest = max(widest, keyAndVersionBytes+table.ID().Width())
+	}
+	tickets := make([]priority.Ticket, 0, prefetch.Batch)
+	for bytes, raw, more := 0, 0, true; more && bytes < pace.Bytes && raw < maxBlockBytes; tickets = tickets[:0] {
+		for range min(1+min(pace.Bytes-bytes-1, maxBlockBytes-raw-1)/widest, prefetch.Batch) {
+			var ticket priority.Ticket
+			if ticket, more = f.queue.Pop(now, pace.BytesPerSecond); !more {
+				break
+			}
+			f.backlog.lacks.Prefetch(uint32(ticket))
+			tickets = append(tickets, ticket)
+		}
+		for _, ticket := range tickets {
+			entry := *f.backlog.at(ticket)
+			f.prefetchForSending(entry)
+			chosen = append(chosen, entry)
+			bytes, raw = bytes+int(entry.bytes), raw+f.partition.table(entry.ref).ID().Width()
+		}
+	}
+	return chosen
 }
 
 // maxBlockBytes bounds a block before coding, however cheap its rows were expected to be.

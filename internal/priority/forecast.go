@@ -45,29 +45,33 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 	}
 	f.deaf, f.lastRead = now-f.listened(now), now
 	f.reads.add(f.listened(now), ref, count)
-	if row != nil && row.cohort != noCohort {
+	if row == nil {
+		return
+	}
+	if row.reads = f.reads.get(ref); row.cohort != noCohort {
 		f.cohorts[row.cohort].reads.events += float64(count)
 	}
 }
 
 // written takes in a write to a row that was already waiting.
 func (f *forecast) written(row *waiting) {
-	if row.cohort != noCohort {
+	if row.writes = f.writes.get(row.Ref); row.cohort != noCohort {
 		f.cohorts[row.cohort].writes.events++
 	}
 }
 
-// forget drops the reads of whichever row had a slot before.
-func (f *forecast) forget(now tick, ref Ref) {
-	if f.heard() {
-		f.reads.restart(f.listened(now), ref)
+// admit takes in a row that begins to wait. If it is new, the reads of whichever row had its slot are dropped.
+func (f *forecast) admit(now tick, row *waiting, isNew bool) {
+	if isNew && f.heard() {
+		f.reads.restart(f.listened(now), row.Ref)
 	}
+	row.writes, row.reads = f.writes.get(row.Ref), f.reads.get(row.Ref)
 }
 
 // rates returns a row's rates, and moves it to the cohort that it now belongs in.
 func (f *forecast) rates(now tick, row *waiting) rates {
 	listened := f.listened(now)
-	r := rates{writes: f.writes.rate(now, row.Ref), reads: f.reads.rate(listened, row.Ref)}
+	r := rates{writes: f.writes.rate(now, row.writes), reads: f.reads.rate(listened, row.reads)}
 	writeLevel, readLevel := level(r.writes*f.writes.history(now)), level(r.reads*f.reads.history(listened))
 	f.enrol(now, row, (writeLevel*levels+readLevel)*stepClasses+cohortID(row.step))
 	if writeLevel != busy {

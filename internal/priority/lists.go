@@ -70,10 +70,15 @@ func (l *lists) trim(end Ticket) { l.nodes.Trim(l.node(end)) }
 
 func (l *lists) prefetch(ticket Ticket) { l.nodes.Prefetch(l.node(ticket)) }
 
-// prefetchNeighbours prepares for a remove, and returns the ticket that follows in the list.
-func (l *lists) prefetchNeighbours(ticket Ticket) (Ticket, bool) {
+// after returns the ticket that follows in the same list.
+func (l *lists) after(ticket Ticket) (Ticket, bool) {
+	next := l.nodes.Get(l.node(ticket)).next
+	return Ticket(next - l.count - 1), next > l.count
+}
+
+// prefetchNeighbours prepares for a remove.
+func (l *lists) prefetchNeighbours(ticket Ticket) {
 	n := l.nodes.Get(l.node(ticket))
 	l.nodes.Prefetch(n.previous)
 	l.nodes.Prefetch(n.next)
-	return Ticket(n.next - l.count - 1), n.next > l.count
 }

@@ -94,12 +94,17 @@ func (m *meter) add(now tick, ref Ref, count float32) {
 	*w = newWindow(opened, events+count)
 }
 
-// rate returns a row's events in a target.
-func (m *meter) rate(now tick, ref Ref) float32 {
+// get returns a row's window, which is good until the next add or restart.
+func (m *meter) get(ref Ref) window {
 	if int(ref.Table) >= len(m.tables) {
 		return 0
 	}
-	events, span := m.open(now, m.tables[ref.Table].Get(ref.Slot))
+	return m.tables[ref.Table].Get(ref.Slot)
+}
+
+// rate returns a window's events in a target.
+func (m *meter) rate(now tick, w window) float32 {
+	events, span := m.open(now, w)
 	return events / max(span, shortestWindow/4).targets()
 }
 

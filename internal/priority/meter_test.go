@@ -21,15 +21,15 @@ func TestMeterFollowsARate(t *testing.T) {
 			m.add(now, ref, phase.count)
 		}
 		want := phase.count / phase.every.targets()
-		if got := m.rate(now, ref); math.Abs(float64(got/want-1)) > 0.3 {
+		if got := m.rate(now, m.get(ref)); math.Abs(float64(got/want-1)) > 0.3 {
 			t.Errorf("rate %v, want about %v", got, want)
 		}
 	}
-	if got := m.rate(now, Ref{Table: 1, Slot: 1 << 30}); got != 0 {
+	if got := m.rate(now, m.get(Ref{Table: 1, Slot: 1 << 30})); got != 0 {
 		t.Errorf("an unseen row has rate %v", got)
 	}
 	m.restart(now, ref)
-	if got := m.rate(now, ref); got != 0 {
+	if got := m.rate(now, m.get(ref)); got != 0 {
 		t.Errorf("a new row has rate %v", got)
 	}
 }

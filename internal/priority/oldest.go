@@ -36,7 +36,8 @@ func (q *oldestFirst) Trim(end Ticket) {
 	q.born.Trim(uint32(end))
 }
 
-func (q *oldestFirst) Prefetch(Ref, Ticket) {}
+func (q *oldestFirst) Prefetch(Ticket) {}
+func (q *oldestFirst) PrefetchRow(Ref) {}
 
 func (q *oldestFirst) Pop(time.Duration, float64) (Ticket, bool) {
 	ticket, _, found := q.wheel.earliest()

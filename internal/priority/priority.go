@@ -12,7 +12,7 @@
 // that is past the bound gets an order of its own (recovery.go).
 //
 // Every call takes bounded time, whatever the backlog. A row costs 4 bytes, 4
-// more in each queue that hears of reads, and 36 while it waits in one.
+// more in each queue that hears of reads, and 48 while it waits in one.
 //
 // It has no clock and no randomness, and is not safe for concurrent use. The
 // caller holds one lock over a Planner and all of its queues.
@@ -97,8 +97,9 @@ type Queue interface {
 	// Read reports the receiver's sampled lookups of a row since its last report.
 	// The ticket is the row's if it is waiting, and otherwise NoTicket.
 	Read(now time.Duration, ref Ref, ticket Ticket, count float32)
-	// Prefetch prepares for a Put or a Read. The ticket is as for Read.
-	Prefetch(ref Ref, ticket Ticket)
+	// Prefetch prepares for any use of a ticket, and PrefetchRow for a Read or for the Put of a row that is not waiting.
+	Prefetch(ticket Ticket)
+	PrefetchRow(ref Ref)
 	// Trim frees the memory of tickets from end on. None of them may be waiting.
 	Trim(end Ticket)
 }

@@ -29,7 +29,7 @@ type scheduler struct {
 	price    price
 }
 
-// waiting is a row in the backlog. With its places in two lists it takes 36 bytes.
+// waiting is a row in the backlog. With its places in two lists it takes 48 bytes.
 type waiting struct {
 	Ref
 	born  uint32 // the low bits of a tick
@@ -39,6 +39,8 @@ type waiting struct {
 	cohort  cohortID
 	step    uint8 // the size class of its first write
 	measure measure
+	// writes and reads are copies from the meters, so that a look at its turn needs nothing else of the row.
+	writes, reads window
 }
 
 const (
@@ -83,9 +85,7 @@ func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 		row.move(item)
 		row.step = q.norms.of(row).stepClass(row.drift)
 		q.deadlines.add(ticket, born, bytes)
-		if item.New {
-			q.forecast.forget(q.now, item.Ref)
-		}
+		q.forecast.admit(q.now, row, item.New)
 		q.schedule(ticket, row)
 		return
 	}
@@ -140,14 +140,9 @@ func (q *scheduler) Trim(end Ticket) {
 	q.deadlines.trim(end)
 }
 
-func (q *scheduler) Prefetch(ref Ref, ticket Ticket) {
-	q.forecast.reads.prefetch(ref)
-	if ticket != NoTicket {
-		q.prefetchTicket(ticket)
-	}
-}
+func (q *scheduler) PrefetchRow(ref Ref) { q.forecast.reads.prefetch(ref) }
 
-func (q *scheduler) prefetchTicket(ticket Ticket) {
+func (q *scheduler) Prefetch(ticket Ticket) {
 	q.rows.Prefetch(uint32(ticket))
 	q.turns.prefetch(ticket)
 	q.deadlines.prefetch(ticket)
@@ -156,16 +151,12 @@ func (q *scheduler) prefetchTicket(ticket Ticket) {
 // lookAhead is called as a row's turn is looked at. It asks for the rest of what
 // the next row needs, and for enough of the one after to do the same then.
 func (q *scheduler) lookAhead(ticket Ticket) {
-	next, found := q.turns.prefetchNeighbours(ticket)
-	if !found {
-		return
+	if next, found := q.turns.after(ticket); found {
+		if later, found := q.turns.after(next); found {
+			q.Prefetch(later)
+		}
+		q.deadlines.prefetchNeighbours(next)
 	}
-	if after, found := q.turns.prefetchNeighbours(next); found {
-		q.prefetchTicket(after)
-	}
-	q.deadlines.prefetchNeighbours(next)
-	q.forecast.writes.prefetch(q.row(next).Ref)
-	q.forecast.reads.prefetch(q.row(next).Ref)
 }
 
 func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool) {

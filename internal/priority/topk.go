@@ -63,7 +63,8 @@ func (q *topK) Trim(end Ticket) {
 	q.moved.Trim(uint32(end))
 }
 
-func (q *topK) Prefetch(Ref, Ticket) {}
+func (q *topK) Prefetch(Ticket) {}
+func (q *topK) PrefetchRow(Ref) {}
 
 func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
 	if !q.started {
