@@ -19,6 +19,8 @@ type leadership struct {
 	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
+	// nextComplaint spaces out the warnings of isBehind.
+	nextComplaint time.Duration
 }
 
 // Write is one row of a publish.
@@ -83,6 +85,23 @@ func (c *Copy) SetLeading(leading bool) {
 			region.feed.StandBy()
 		}
 	}
+}
+
+// isBehind reports whether a subscriber knows of versions that this origin copy lacks.
+// Either the copy has been deposed, or an override lost those versions. In the second case
+// the region would take new rows for old ones, and our marks for proof that it lacks
+// nothing. So it gets no session, and goes stale, until our versions have passed its own.
+func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe) bool {
+	theirs, ours := row.Version(max(request.Frontier, request.Marked)), c.partition.Rows.Frontier
+	if c.options.Self.Role != Origin || theirs <= ours {
+		return false
+	}
+	if now-c.asOf() < lagging && now >= c.nextComplaint {
+		c.nextComplaint = now + time.Minute
+		c.log.Warn("a region is ahead of this leader, and is not fed; if that lasts, see docs/origin.md on overriding",
+			"relay", peer.remote.Name, "theirs", theirs.Time(), "ours", ours.Time())
+	}
+	return true
 }
 
 // Digest sums the live rows of a key range, for comparison with the other members' copies.

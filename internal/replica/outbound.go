@@ -66,7 +66,7 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 		c.closeOutbound(old, keepForSibling)
 	}
 	out := &outbound{session: s, claimed: row.Version(request.Frontier)}
-	if !c.mayFeed(s.peer.remote) || !c.attachFeed(out, request.Preferred) {
+	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request) || !c.attachFeed(out, request.Preferred) {
 		s.post(endMessage())
 		return
 	}

@@ -141,3 +141,30 @@ func FuzzReceive(f *testing.F) {
 		p.origin.Copy(0).ApplyNote(p.now, data)
 	})
 }
+
+// After an override, an origin may stamp versions that a region has already passed.
+func TestARegionAheadOfTheOriginGoesStale(t *testing.T) {
+	p := newPair(t)
+	p.run(t, 3, untouched)
+	p.publish(9)
+	p.run(t, 3, untouched)
+	if err := p.relay.Ready(p.now); err != nil {
+		t.Fatal(err)
+	}
+
+	p.origin.Drop(0)
+	p.origin.Hold(p.now, 0).SetLeading(true)
+	for range 3 {
+		p.publish(5)
+		p.run(t, 60, untouched)
+	}
+	if p.relay.Ready(p.now) == nil {
+		t.Error("the relay takes itself to be fresh, and lacks the origin's rows")
+	}
+
+	p.publish(10)
+	p.run(t, 3, untouched)
+	if err := p.relay.Ready(p.now); err != nil {
+		t.Errorf("once the origin has passed it: %v", err)
+	}
+}
