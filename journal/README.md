@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Dropping tombstones without bringing rows back](deletes.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
+- [Restarting every node in turn](restarting-in-turn.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 
 **The origin**

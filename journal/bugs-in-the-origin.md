@@ -33,3 +33,10 @@ refused. Our own test had hidden this by calling the command until it worked. It
 
 The stricter test then showed a second fault. The command read the list of nodes once, so if the successor was listed a moment later and took a
 group's lead, that group was never seen to be whole, and the command hung. It now reads the list in every round.
+
+## After an override, a region could be ahead for good
+
+An override can lose the newest versions. If a clock that ran ahead had stamped them, the origin went on below the regions' frontiers. A region then took
+new rows for old ones, and took the origin's marks as proof that it lacked nothing: it served frozen rows as fresh. We had suspected this from reading, and a test of two nodes showed it.
+A leader now feeds no relay that knows of a version above its own, so the region goes stale and refuses, and the leader logs why.
+Letting the relay's claim raise the origin's versions would mend it unattended, but would let one relay move every region's versions without limit.

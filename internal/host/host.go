@@ -39,8 +39,9 @@ const garbageBytes = 8 << 20
 
 const (
 	// lameDuck is how long a stopping host says that it is not ready but still
-	// answers, so that whoever watches its health can turn away first.
-	lameDuck = 300 * time.Millisecond
+	// answers. It outlasts a report to the relays, a client's five seconds between
+	// asking them, and a reconnection: the copy to turn to may have only just started.
+	lameDuck = 8 * time.Second
 	// drainPatience is how long the calls in flight then have to finish.
 	drainPatience = 2 * time.Second
 )

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/local"
+)
+
+// The order and the waiting are those that operators are told to keep.
+func TestARollingRestartUnderLoadFailsNoCall(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.Budget = 2, 5*tightBudget
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.outrun(trainer)
+	loads := []func(){c.inBackground(func() error { return trainer.step(c.ctx) })}
+	addRanker := func() {
+		ranker := newRanker(c.reader("europe"), trainer)
+		loads = append(loads, c.inBackground(func() error { return ranker.step(c.ctx) }))
+	}
+	addRanker()
+
+	for _, node := range slices.Concat(c.Origins, c.Relays["europe"], c.Hosts) {
+		c.must(node.Stop())
+		if slices.Contains(c.Hosts, node) {
+			// This one has yet to hear of the host, like a ranker that forgot it during a long restart.
+			c.awaitUnlisted(node)
+			addRanker()
+		}
+		c.must(node.Start())
+		c.awaitReadyz(node)
+	}
+	for _, stop := range loads {
+		stop()
+	}
+	c.awaitEqual(trainer)
+}
+
+func (c cluster) awaitUnlisted(host *local.Process) {
+	for _, relay := range c.Relays["europe"] {
+		directory := freshetv1.NewDirectoryServiceClient(c.dial(relay.Address))
+		c.await(func() error {
+			description, err := directory.Describe(c.ctx, &freshetv1.DescribeRequest{})
+			if slices.ContainsFunc(description.GetHosts(), func(h *freshetv1.Host) bool { return h.Address == host.Address }) {
+				return fmt.Errorf("%s still lists %s", relay.Name, host.Name)
+			}
+			return err
+		})
+	}
+}
