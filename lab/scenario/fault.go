@@ -32,6 +32,10 @@ const (
 // its seats to other nodes. It lasts until that is done. Chaos does not draw it.
 const Replace Kind = "replace"
 
+// Roll stops and starts the nodes of each site one at a time, and waits for each to be
+// ready. It lasts until that is done. Chaos does not draw it.
+const Roll Kind = "roll"
+
 // The faults of links.
 const (
 	Cut    Kind = "cut"
@@ -102,12 +106,12 @@ func (f Fault) check(s Setting) error {
 		for _, link := range s.Links() {
 			names = append(names, link.String())
 		}
-	case (slices.Contains(nodeKinds, f.Do) || f.Do == Replace) && s.System == Freshet:
+	case (slices.Contains(nodeKinds, f.Do) || f.Do == Replace || f.Do == Roll) && s.System == Freshet:
 		for _, node := range s.Nodes() {
 			names = append(names, node.Name)
 		}
 	default:
-		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, append(nodeKinds, Replace))
+		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, append(nodeKinds, Replace, Roll))
 	}
 	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", linkKinds)
@@ -124,7 +128,7 @@ func (f Fault) checkAmounts(s Setting) error {
 	switch {
 	case f.At.Model(s)+f.For.Model(s) >= s.Measure.Model(s):
 		return errors.New("it would not end before the run does: measure for longer")
-	case f.For.Length == 0 && f.Do != Kill && f.Do != Stop && !f.Do.Destroys():
+	case f.For.Length == 0 && f.Do != Kill && f.Do != Stop && f.Do != Roll && !f.Do.Destroys():
 		return errors.New("for: say how long it lasts")
 	case f.Do == OldDisk && (f.Age.Length == 0 || f.Age.Model(s) > s.WarmUp.Model(s)+f.At.Model(s)):
 		return errors.New("age: the disk must date from within the run")

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
@@ -43,6 +45,8 @@ func (a *attack) run(ctx context.Context) error {
 		return a.crashLoop(ctx, length)
 	case scenario.Replace:
 		return a.replace(ctx, length)
+	case scenario.Roll:
+		return a.roll(ctx)
 	}
 	if a.Do == scenario.Kill || a.Do.Destroys() {
 		for _, node := range a.nodes {
@@ -66,9 +70,7 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 		err := node.Pause()
 		return a.absent(node, node.Resume), err
 	case scenario.Stop:
-		if err := node.Stop(); err != nil {
-			a.violate(crashed, "%s hung: %v", node.Name, err)
-		}
+		return a.stop(node), nil
 	}
 	return a.absent(node, node.Start), a.damageDisk(node)
 }
@@ -160,4 +162,32 @@ func (a *attack) replace(ctx context.Context, unnoticed time.Duration) error {
 		}
 	}
 	return nil
+}
+
+func (a *attack) roll(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, a.start.Add(a.Real(a.Length())))
+	defer cancel()
+	bySite := map[string][]*cluster.Node{}
+	for _, node := range a.nodes {
+		bySite[node.Site] = append(bySite[node.Site], node)
+	}
+	var sites errgroup.Group
+	for site, nodes := range bySite {
+		sites.Go(func() error {
+			for _, node := range nodes {
+				if err := errors.Join(a.stop(node)(), node.AwaitReady(ctx, a.clients[site])); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return sites.Wait()
+}
+
+func (a *attack) stop(node *cluster.Node) network.Undo {
+	if err := node.Stop(); err != nil {
+		a.violate(crashed, "%s hung: %v", node.Name, err)
+	}
+	return a.absent(node, node.Start)
 }

@@ -63,7 +63,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 func stalenessFigures(f tally.Figures) report.Figures {
 	return report.Figures{
 		"mean_staleness_s": f.MeanStaleness, "p99_staleness_s": f.P99Staleness, "worst_staleness_s": f.WorstStaleness,
-		"late_share": f.LateShare, "served_error": f.ServedError,
+		"late_share": f.LateShare, "served_error": f.ServedError, "rows_failed": float64(f.RowsFailed),
 	}
 }
 
