@@ -26,39 +26,43 @@ import (
 
 const (
 	linkBudget     = 10e9
-	linkPartitions = 48
-	partitionRows  = 50_000
+	linkPartitions = 96
+	partitionRows  = 25_000
 )
 
-var (
-	outward   = network.Link{From: "training", To: "region"}
-	linkTable = row.NewTable("items", row.FP16, 128)
-)
+var outward = network.Link{From: "training", To: "region"}
 
 // BenchmarkLink offers one 10 Gbit/s link more coded rows than it can take. A link
 // has a connection for each pair of an origin node and a relay. Only the two ends
 // run, in this process: one machine cannot also publish such a load through Raft.
 func BenchmarkLink(b *testing.B) {
-	for _, shape := range [][2]int{{3, 2}, {12, 2}} {
-		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
-			wan, err := network.New([]network.Link{outward}, 1)
-			if errors.Is(err, network.ErrNotPermitted) {
-				b.Skip(err)
-			}
-			must(b, err)
-			defer wan.Close()
-			r := &linkRig{b: b, wan: wan, values: newValues()}
-			ctx, stop := context.WithCancel(b.Context())
-			defer r.stop(stop)
-			r.start(ctx, shape[0], shape[1])
-			r.measure(ctx)
-		})
+	for _, format := range []row.Format{row.FP16, row.FP32} {
+		for _, origins := range []int{3, 24} {
+			b.Run(fmt.Sprintf("%v/%dx2", format, origins), func(b *testing.B) {
+				fillLink(b, row.NewTable("items", format, 128), origins, 2)
+			})
+		}
 	}
+}
+
+func fillLink(b *testing.B, table row.Table, origins, relays int) {
+	wan, err := network.New([]network.Link{outward}, 1)
+	if errors.Is(err, network.ErrNotPermitted) {
+		b.Skip(err)
+	}
+	must(b, err)
+	defer wan.Close()
+	r := &linkRig{b: b, wan: wan, table: table, values: newValues(table)}
+	ctx, stop := context.WithCancel(b.Context())
+	defer r.stop(stop)
+	r.start(ctx, origins, relays)
+	r.measure(ctx)
 }
 
 type linkRig struct {
 	b      *testing.B
 	wan    network.Network
+	table  row.Table
 	values values
 	nodes  []*replica.Node
 	tasks  sync.WaitGroup
@@ -146,6 +150,7 @@ func (r *linkRig) measure(ctx context.Context) {
 	r.b.ReportMetric(8*float64(last.Bytes-first.Bytes)/float64(last.After-first.After), "Gbit/s")
 	r.b.ReportMetric(verdict.Peak, "peak")
 	r.b.ReportMetric(float64(rows)/span.Seconds(), "rows/s")
+	r.b.ReportMetric(cpu.Seconds()/span.Seconds(), "cores")
 	r.b.ReportMetric(cpu.Seconds()*1e6/float64(rows), "µs/row")
 }
 
@@ -163,12 +168,12 @@ func (r *linkRig) write(p partition.ID, n int64) replica.Write {
 	if round > 0 { // the first round decides where they are stored
 		number = number * stride % partitionRows
 	}
-	return replica.Write{Table: linkTable, Key: linkTable.Key(uint64(p)<<32 | uint64(number)), Value: r.values.of(number, round)}
+	return replica.Write{Table: r.table, Key: r.table.Key(uint64(p)<<32 | uint64(number)), Value: r.values.of(number, round)}
 }
 
 // train keeps some rows waiting in a partition's feed, until ctx ends.
 func (r *linkRig) train(ctx context.Context, p partition.ID) {
-	const batchRows, waitingRows = 1000, 10_000
+	const batchRows, waitingRows = 500, 5000
 	held, writes := r.from[p].Copy(p), make([]replica.Write, batchRows)
 	for version := row.Version(0); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		for room := waitingRows - r.backlog(p); room >= batchRows; room -= batchRows {
@@ -197,7 +202,7 @@ func (r *linkRig) check() {
 		}
 		for n := written - partitionRows; n < written; {
 			want, arrived := r.write(p, n), false
-			r.to[p].Copy(p).Read(linkTable, []row.Key{want.Key}, func(_ int, held row.Row) {
+			r.to[p].Copy(p).Read(r.table, []row.Key{want.Key}, func(_ int, held row.Row) {
 				arrived = bytes.Equal(held.Value, want.Value)
 			})
 			if arrived {
@@ -213,9 +218,9 @@ func (r *linkRig) check() {
 // Their steps are sized to take as many bytes as those of the reference workload.
 type values [][16][]byte
 
-func newValues() values {
+func newValues(table row.Table) values {
 	random, all := rand.New(rand.NewPCG(1, 1)), make(values, 256)
-	centre, state := make([]float32, linkTable.Dimension()), make([]float32, linkTable.Dimension())
+	centre, state := make([]float32, table.Dimension()), make([]float32, table.Dimension())
 	for i := range all {
 		for w := range centre {
 			centre[w] = float32(0.1 * random.NormFloat64())
@@ -224,7 +229,7 @@ func newValues() values {
 			for w := range state {
 				state[w] = centre[w] + float32(0.0018*random.NormFloat64())
 			}
-			all[i][round] = weight.Pack(nil, linkTable.Format(), state)
+			all[i][round] = weight.Pack(nil, table.Format(), state)
 		}
 	}
 	return all
