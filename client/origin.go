@@ -17,11 +17,12 @@ import (
 // Origin reads rows from the origin's leaders. It is for operators and checks:
 // rankers use a [Reader]. It is safe for concurrent use.
 type Origin struct {
-	addresses []string
-	options   []grpc.DialOption
-	leaders   *leader.Finder
-	shape     batch.Shape
-	tables    atomic.Pointer[[]Table]
+	addresses   []string
+	options     []grpc.DialOption
+	leaders     *leader.Finder
+	shape       batch.Shape
+	fingerprint string
+	tables      atomic.Pointer[[]Table]
 }
 
 // PublishedRow is the newest state of a row.
@@ -45,6 +46,7 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 		return nil, fmt.Errorf("origins: %s is not an origin node: use an address from origin.nodes", description.Node)
 	}
 	o.shape = batch.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
+	o.fingerprint = description.Fingerprint
 	o.leaders = leader.NewFinder(origins, o.dial)
 	return o, nil
 }

@@ -18,7 +18,7 @@ func FuzzParseRows(f *testing.F) {
 		f.Add(answer, uint8(dimension))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, dimension uint8) {
-		answer, table, ids := &freshetv1.LookupResponse{}, Table{"t", FP16, int(dimension)}, []uint64{1, 2}
+		answer, table, ids := &freshetv1.LookupResponse{}, Table{Name: "t", Format: FP16, Dimension: int(dimension)}, []uint64{1, 2}
 		if proto.Unmarshal(encoded, answer) != nil {
 			return
 		}

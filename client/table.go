@@ -46,6 +46,8 @@ type Table struct {
 	Format Format
 	// Dimension is the number of weights in a row, or zero for dense layers, which vary in length.
 	Dimension int
+	// Retired says that the table takes no publishes. Lookups go on.
+	Retired bool
 }
 
 // Width returns the bytes in a row, or zero for dense layers.
@@ -56,7 +58,7 @@ func (t Table) id() row.Table { return row.NewTable(t.Name, row.Format(t.Format)
 func tablesOf(description *freshetv1.DescribeResponse) []Table {
 	tables := make([]Table, len(description.Tables))
 	for i, table := range description.Tables {
-		tables[i] = Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension)}
+		tables[i] = Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
 	}
 	return tables
 }

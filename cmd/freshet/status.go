@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
@@ -33,6 +34,16 @@ func (f originFlags) addresses() ([]string, error) {
 	return config.Addresses(cluster.Origin.Nodes), nil
 }
 
+func (f originFlags) dialOrigin(ctx context.Context) (*client.Origin, error) {
+	origins, err := f.addresses()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return client.DialOrigin(ctx, origins)
+}
+
 type statusCommand struct {
 	originFlags
 	JSON bool `help:"Print the StatusResponse of the gRPC API, as JSON."`
@@ -53,6 +64,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		status.Print(os.Stdout, response)
 		return nil
 	}
+	return printJSON(response)
+}
+
+func printJSON(response proto.Message) error {
 	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
 	if err != nil {
 		return err

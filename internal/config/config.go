@@ -46,6 +46,8 @@ type Table struct {
 	Format    row.Format
 	Dimension int
 	Weight    float64
+	// Retired refuses publishes, and allows a drop. By itself it deletes nothing.
+	Retired bool
 }
 
 // ID returns the identity under which the table's rows are stored and sent.

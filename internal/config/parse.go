@@ -102,11 +102,12 @@ func parseTables(f field) []Table {
 	var tables []Table
 	taken := claims{}
 	for _, item := range f.list(1, "for the trainer to publish to") {
-		fields := item.section("name", "format", "dimension", "dense", "weight")
+		fields := item.section("name", "format", "dimension", "dense", "weight", "retired")
 		table := Table{
-			Name:   taken.add(fields["name"], required(fields["name"], "items", parseName)),
-			Format: required(fields["format"], "fp16", row.ParseFormat),
-			Weight: optional(fields["weight"], 1, parseWeight),
+			Name:    taken.add(fields["name"], required(fields["name"], "items", parseName)),
+			Format:  required(fields["format"], "fp16", row.ParseFormat),
+			Weight:  optional(fields["weight"], 1, parseWeight),
+			Retired: optional(fields["retired"], false, either("true", "false")),
 		}
 		if dense := optional(fields["dense"], false, either("true", "false")); !dense {
 			table.Dimension = required(fields["dimension"], "128", between(1, row.MaxDimension))

@@ -120,14 +120,14 @@ func (w *Watcher) refuse(err error) {
 }
 
 // CanBecome returns why a running node cannot move from c to next, if it
-// cannot. Budgets, weights and origin nodes may change, and tables may be added.
+// cannot. Budgets, weights and origin nodes may change, and tables may be added or retired.
 func (c *Config) CanBecome(next *Config) error {
 	if c.Fingerprint() != next.Fingerprint() {
 		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
 	}
 	for _, table := range c.Tables {
 		if successor, err := next.Table(table.Name); err != nil || successor.ID() != table.ID() {
-			return fmt.Errorf("tables: %q was removed or reshaped: put it back, and add a new shape under a new name", table.Name)
+			return fmt.Errorf("tables: %q was removed or reshaped: put it back; drop it with `retired: true` and `freshet drop`, and add a new shape under a new name", table.Name)
 		}
 	}
 	sameLinks := len(c.Links) == len(next.Links)

@@ -56,7 +56,7 @@ type Arrival struct {
 // Merge applies a row, unless the copy holds that version or a newer one.
 // The frontier must not yet cover it.
 func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
-	if r.Version <= p.Rows.Frontier {
+	if r.Version <= max(p.Rows.Frontier, table.Dropped) {
 		return // it may have been deleted since, and the tombstone dropped
 	}
 	slot, present := table.Find(r.Key)
@@ -84,7 +84,7 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 //
 // A sender that is below the horizon may not know that the row was deleted.
 func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) {
-	if senderFrontier < p.Rows.Horizon {
+	if senderFrontier < p.Rows.Horizon || r.Version <= table.Dropped {
 		return
 	}
 	slot, present := table.Find(r.Key)

@@ -90,6 +90,11 @@ func (r *Receiver) start(start *wire.Start) error {
 	if start == nil || r.started || start.Horizon > start.Frontier {
 		return errMalformed
 	}
+	for _, drop := range start.Drops {
+		if _, err := r.partition.tableNamed(drop.Table); err != nil {
+			return err
+		}
+	}
 	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {

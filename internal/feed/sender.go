@@ -53,7 +53,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
 	f.catchUp(now, theirs)
 	f.requeue(now)
-	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon)}
+	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops()}
 	f.sender = &Sender{
 		feed:      f,
 		outbox:    []*wire.Message{{Body: &wire.Message_Start{Start: start}}},

@@ -91,6 +91,18 @@ func (s *spill) next() priority.Ref {
 	}
 }
 
+// each visits the rows of a table, which may be removed meanwhile.
+func (s *spill) each(table uint32, visit func(priority.Ref)) {
+	if int(table) >= len(s.tables) {
+		return
+	}
+	for i, word := range s.tables[table] {
+		for ; word != 0; word &= word - 1 {
+			visit(priority.Ref{Table: table, Slot: uint32(64*i + bits.TrailingZeros64(word))})
+		}
+	}
+}
+
 func (s *spill) size() (bytes int64) {
 	for _, words := range s.tables {
 		bytes += 8 * int64(cap(words))

@@ -27,8 +27,10 @@ const (
 type rounds struct {
 	running bool
 	// segment is the one that the latest round started, and grown what was logged since.
-	segment      uint64
-	grown        int64
+	segment uint64
+	grown   int64
+	// kept is what was logged between the last two rounds, which only the next one deletes.
+	kept         int64
 	began, ended time.Duration
 }
 
@@ -54,7 +56,7 @@ func (n *Node) checkpointsOverdue() bool {
 
 func (n *Node) maybeStartRound(now time.Duration) {
 	r := &n.rounds
-	unsaved := false
+	unsaved := r.kept > 2*n.roundBytes() // the state has shrunk, and the log should follow
 	for _, g := range n.groups {
 		if g.loading {
 			return
@@ -66,7 +68,7 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		return
 	}
 	keep := r.segment
-	r.running, r.grown, r.began = true, 0, now
+	r.running, r.kept, r.grown, r.began = true, r.grown, 0, now
 	var segment uint64
 	n.run(LogLane, func(time.Duration) (err error) {
 		segment, err = n.log.Rotate()

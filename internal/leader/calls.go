@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -87,4 +88,16 @@ func (f *Finder) Read(ctx context.Context, shape batch.Shape, name string, table
 		return nil, err
 	}
 	return whole, nil
+}
+
+// Ask makes a call of the TableService to a group's leader, as Do does.
+func Ask[Request, Response any](
+	ctx context.Context, f *Finder, group int,
+	call func(freshetv1.TableServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) (response *Response, err error) {
+	err = f.do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
+		response, err = call(freshetv1.NewTableServiceClient(leader), ctx, request)
+		return err
+	})
+	return response, err
 }

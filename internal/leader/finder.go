@@ -42,13 +42,13 @@ type Finder struct {
 
 // claims is a node's last word on one connection.
 type claims struct {
-	client freshetv1.PublishServiceClient
+	client *grpc.ClientConn
 	terms  map[uint32]uint64
 }
 
 // reign is a time during which a group has one leader, or none.
 type reign struct {
-	client freshetv1.PublishServiceClient // nil for none
+	client *grpc.ClientConn // nil for none
 	ctx    context.Context
 	end    context.CancelFunc
 }
@@ -72,6 +72,12 @@ func (f *Finder) Close() {
 // Do makes a call to a group's leader, again and again, until it succeeds,
 // fails for good, or ctx ends. The call must be safe to repeat.
 func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, freshetv1.PublishServiceClient) error) error {
+	return f.do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) error {
+		return call(ctx, freshetv1.NewPublishServiceClient(leader))
+	})
+}
+
+func (f *Finder) do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
 	for {
 		reign := f.current(group)
 		err := errNoLeader
@@ -119,7 +125,7 @@ func (f *Finder) current(group int) *reign {
 	return f.reigns[group]
 }
 
-func (f *Finder) highestClaim(group int) (client freshetv1.PublishServiceClient) {
+func (f *Finder) highestClaim(group int) (client *grpc.ClientConn) {
 	var highest uint64
 	for _, node := range f.nodes {
 		if node != nil && node.terms[uint32(group)] > highest {
@@ -167,7 +173,7 @@ func (f *Finder) watch(address string) {
 		var news *freshetv1.WatchLeadersResponse
 		if news, err = stream.Recv(); err == nil {
 			silent.Reset(silence)
-			f.record(address, &claims{client, news.Terms}, news.Origins)
+			f.record(address, &claims{connection, news.Terms}, news.Origins)
 		}
 	}
 }

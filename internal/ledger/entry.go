@@ -21,12 +21,14 @@ import (
 //	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
 //	begin digest: | 8 bytes: round | 1: bits in a range of keys |
 //	step digest:  nothing
+//	drop:    | head |
 const (
 	kindPublish = iota + 1
 	kindOpen
 	kindNotes
 	kindBeginDigest
 	kindStepDigest
+	kindDrop
 )
 
 // MaxWriterBytes is the longest name of a writer.
@@ -79,6 +81,11 @@ func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error
 
 // Open returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
 func Open(wall time.Time, stamp Stamp) ([]byte, error) { return stamp.begin(kindOpen, wall, head{}, 0) }
+
+// Drop returns the entry that deletes all of a table's rows in a group.
+func Drop(wall time.Time, table row.Table) ([]byte, error) {
+	return Stamp{}.begin(kindDrop, wall, head{Table: table}, 0)
+}
 
 // Publish checks a batch, and returns the entry that publishes it in a group.
 func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape batch.Shape, group int) ([]byte, error) {

@@ -87,7 +87,7 @@ func (l *Ledger) Drop() {
 	l.incarnation++
 }
 
-// Apply returns the version of a publish or an open.
+// Apply returns the version of a publish, an open or a drop.
 func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 	switch kind, body := entry[0], entry[1:]; kind {
 	case kindPublish, kindOpen:
@@ -97,6 +97,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		}
 		version, err := l.publish(now, kind, p)
 		return uint64(version), err
+	case kindDrop:
+		return l.dropTable(now, body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -136,6 +138,18 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		}
 	}
 	return version, nil
+}
+
+func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
+	p, err := parsePublish(body)
+	if err != nil || !p.Table.Valid() {
+		return 0, errMalformed
+	}
+	l.version = l.version.Next(time.Unix(p.Second, 0))
+	for _, held := range l.copies {
+		held.CommitDrop(now, l.version, p.Table)
+	}
+	return uint64(l.version), nil
 }
 
 // sortWrites fills writes with the rows of p.
@@ -242,4 +256,16 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 		l.copies[i].Read(table, keys[n:n+1], func(_ int, r row.Row) { found(n, r) })
 	}
 	return true
+}
+
+// Use lends the copy of a partition. It reports false if the view has ended, or the partition is another group's.
+func (v View) Use(p partition.ID, use func(*replica.Copy)) bool {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	i, ok := l.copyOf(p)
+	if ok = ok && v.incarnation == l.incarnation; ok {
+		use(l.copies[i])
+	}
+	return ok
 }

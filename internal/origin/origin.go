@@ -50,6 +50,7 @@ type origin struct {
 	freshetv1.UnimplementedDirectoryServiceServer
 	freshetv1.UnimplementedPublishServiceServer
 	freshetv1.UnimplementedMembershipServiceServer
+	freshetv1.UnimplementedTableServiceServer
 
 	self     replica.Identity
 	shape    batch.Shape
@@ -154,6 +155,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, o)
 	freshetv1.RegisterPublishServiceServer(listener.GRPC, o)
 	freshetv1.RegisterMembershipServiceServer(listener.GRPC, o)
+	freshetv1.RegisterTableServiceServer(listener.GRPC, o)
 	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
 	others := &siblings{connections: map[string]*grpc.ClientConn{}}
 	defer others.close()

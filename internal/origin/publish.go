@@ -112,6 +112,9 @@ func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
 	if err != nil {
 		return batch.Batch{}, fmt.Errorf("table: %w", err)
 	}
+	if table.Retired {
+		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
+	}
 	return batch.FromRows(table.ID(), rows), nil
 }
 

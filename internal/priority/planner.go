@@ -54,6 +54,14 @@ func (p *Planner) Written(now time.Duration, ref Ref) {
 	}
 }
 
+// Forget frees what is known of the rows of a table that has none left.
+func (p *Planner) Forget(table uint32) {
+	p.table(table).slots = 0
+	if int(table) < len(p.writes.tables) {
+		p.writes.tables[table].Trim(0)
+	}
+}
+
 // Prefetch prepares for a Written.
 func (p *Planner) Prefetch(ref Ref) { p.writes.prefetch(ref) }
 

@@ -31,6 +31,8 @@ type Copy struct {
 	inbound  []*inbound
 	// audits counts the audits of this copy that have finished.
 	audits int
+	// inquiries are the questions to relays that are still open.
+	inquiries []*Inquiry
 
 	contents
 	leadership

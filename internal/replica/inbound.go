@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feed"
+	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
 
@@ -55,6 +56,10 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
 		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe)
+	case *wire.Message_Question:
+		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
+	case *wire.Message_Answer:
+		c.heard(peer, message.Session, body.Answer)
 	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads:
 		if out := c.outboundTo(peer); out != nil && out.number == message.Session {
 			c.handleAsSender(context.Now, out, message)
@@ -100,6 +105,9 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 	case reply != nil:
 		in.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
 	case message.GetStart() != nil:
+		for _, drop := range message.GetStart().Drops {
+			c.dropTable(row.Table(drop.Table), row.Version(drop.Version))
+		}
 		c.dropShunned()
 	case message.GetProgress() != nil:
 		c.advanced(context.Now, in)

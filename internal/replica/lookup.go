@@ -152,6 +152,19 @@ func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) 
 func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	next, more = c.scan(id, from, limit, found)
+	return next, more, c.ready(now())
+}
+
+// List is Scan with no proof of freshness, for an origin. It also returns the frontier.
+func (c *Copy) List(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, frontier row.Version) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	next, _ = c.scan(id, from, limit, found)
+	return next, c.partition.Rows.Frontier
+}
+
+func (c *Copy) scan(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool) {
 	rows := c.partition.Rows
 	if table := rows.Existing(id); table != nil {
 		for slot := range table.Scan(from, math.MaxUint64) {
@@ -163,5 +176,5 @@ func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit 
 			found(rows.Answer(r))
 		}
 	}
-	return next, more, c.ready(now())
+	return next, more
 }

@@ -25,6 +25,9 @@ type Set struct {
 type Table struct {
 	*store.Table
 	Number uint32
+	// Dropped is the last version at which all its rows were deleted, or zero. It stands
+	// for a tombstone of every key. Invariant: each row of the table is newer.
+	Dropped row.Version
 }
 
 // New returns an empty set.
@@ -51,6 +54,7 @@ func (s *Set) Tables() []*Table { return s.tables }
 func (s *Set) Get(table *Table, key row.Key) row.Row {
 	found := row.Row{Key: key}
 	if table != nil {
+		found.Version = table.Dropped
 		if slot, present := table.Find(key); present {
 			found = table.Row(slot)
 		}

@@ -12,9 +12,13 @@ import (
 
 // A snapshot is little-endian words and values. Whatever carries it checks it for damage.
 //
-//	| frontier | run ... | 0 | horizon |
+//	| frontier | run ... | drop ... | 0 | horizon |
 //	run: | table | count | row ... |
 //	row: | key | version | 4 bytes: length, 0 if deleted | value |
+//	drop: | table | dropMark | version |
+
+// dropMark stands where a run has its count.
+const dropMark = 1<<64 - 1
 
 // runBytes is about how much is copied under the lock at a time.
 const runBytes = 32 << 10
@@ -37,13 +41,27 @@ func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 		}
 	}
 	lock.Lock()
-	horizon, retired := min(s.Horizon, frontier), s.retired
+	end, retired := s.ending(frontier), s.retired
 	lock.Unlock()
 	if retired {
 		return 0, errRetired
 	}
-	_, err := w.Write(binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(horizon)))
+	_, err := w.Write(end)
 	return frontier, err
+}
+
+// ending has the drops. They come last, because one may have taken rows away while the runs were written.
+func (s *Set) ending(frontier row.Version) (end []byte) {
+	var words []uint64
+	for _, table := range s.tables {
+		if table.Dropped != 0 {
+			words = append(words, uint64(table.ID()), dropMark, uint64(table.Dropped))
+		}
+	}
+	for _, word := range append(words, 0, uint64(min(s.Horizon, frontier))) {
+		end = binary.LittleEndian.AppendUint64(end, word)
+	}
+	return end
 }
 
 func (s *Set) saveTable(w io.Writer, lock sync.Locker, table *Table) error {
@@ -103,8 +121,13 @@ func (l *loader) load() error {
 		if !id.Valid() {
 			return fmt.Errorf("%v is not a table", id)
 		}
-		table := l.set.Table(id)
-		for count := l.word(); count > 0 && l.err == nil; count-- {
+		table, count := l.set.Table(id), l.word()
+		if count == dropMark {
+			table.Dropped = max(table.Dropped, row.Version(l.word()))
+			table.RemoveUpTo(table.Dropped)
+			continue
+		}
+		for ; count > 0 && l.err == nil; count-- {
 			l.loadRow(table)
 		}
 	}

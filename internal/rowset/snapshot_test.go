@@ -21,6 +21,7 @@ func sample(t testing.TB, rows int) []byte {
 		items.Set(items.Insert(items.ID().Key(id)), row.Version(4+id), value)
 	}
 	layers.Set(layers.Insert(1), 5, []byte("twelve bytes"))
+	set.Table(row.NewTable("shops", row.BF16, 1)).Dropped = 7
 	return save(t, set)
 }
 
@@ -53,6 +54,39 @@ func TestOnlyAWholeSnapshotLoads(t *testing.T) {
 		if _, err := Load(bytes.NewReader(snapshot[:length])); err == nil {
 			t.Fatalf("the first %d of %d bytes load", length, len(snapshot))
 		}
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestADropInTheMiddleOfASaveIsWhole(t *testing.T) {
+	set, err := Load(bytes.NewReader(sample(t, 30_000)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	const dropped = 20_003 // all but the last 10,000 rows
+	var snapshot bytes.Buffer
+	items := set.Tables()[0]
+	if _, err := set.Save(writerFunc(func(p []byte) (int, error) {
+		if snapshot.Len() > 4*runBytes && items.Dropped == 0 {
+			items.Dropped = dropped
+			items.RemoveUpTo(dropped)
+		}
+		return snapshot.Write(p)
+	}), new(sync.Mutex)); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Load(&snapshot)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loaded.Close()
+	items = loaded.Existing(items.ID())
+	if gone := loaded.Get(items, items.ID().Key(1)); items.Len() != 10_000 || !gone.Deleted() || gone.Version != dropped {
+		t.Errorf("%d rows are left, and a dropped one reads as %v", items.Len(), gone)
 	}
 }
 

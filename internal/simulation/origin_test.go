@@ -18,10 +18,11 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, or a note for one partition.
+// entry is a publish, a drop, or a note for one partition.
 type entry struct {
 	version row.Version
 	writes  [partitions][]replica.Write
+	drop    row.Table
 	note    []byte
 	noteFor partition.ID
 }
@@ -94,6 +95,9 @@ func (w *world) applyLog(n *node, end int) {
 			continue
 		}
 		for p, writes := range e.writes {
+			if e.drop != 0 {
+				n.replica.Copy(partition.ID(p)).CommitDrop(w.clock(n), e.version, e.drop)
+			}
 			n.replica.Copy(partition.ID(p)).Commit(w.clock(n), e.version, writes)
 		}
 	}

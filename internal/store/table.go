@@ -36,6 +36,8 @@ type Table struct {
 	// live has a bit for each slot, set if the row has a value.
 	live       []uint64
 	tombstones int
+	// newest is at or above the version of every row.
+	newest row.Version
 	// layers holds a dense table's values, by slot. They are replaced and
 	// never written to, so a reader may keep one after it lets go of its lock.
 	layers     [][]byte
@@ -143,6 +145,7 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 	}
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
 	t.setLive(slot, value != nil)
+	t.newest = max(t.newest, version)
 }
 
 // Row returns the row in a slot. The value of a fixed-width row is the store's
@@ -168,6 +171,21 @@ func (t *Table) Remove(slot Slot) {
 	t.tombstones--
 	t.index.remove(t.index.key(slot))
 	t.records.Free(uint32(slot))
+}
+
+// RemoveUpTo forgets every row up to a version, and reports whether that was all
+// of them. If so it visits none, and returns their memory.
+func (t *Table) RemoveUpTo(version row.Version) (emptied bool) {
+	if t.newest <= version {
+		t.Close()
+		return true
+	}
+	for slot := range t.Scan(row.Range{}.Keys()) {
+		if t.Row(slot).Version <= version {
+			t.Remove(slot)
+		}
+	}
+	return false
 }
 
 // Scan lists the rows with first <= key <= last in ascending order of key, at

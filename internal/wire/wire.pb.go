@@ -207,6 +207,8 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Audited
 	//	*Message_End
+	//	*Message_Question
+	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -371,6 +373,24 @@ func (x *Message) GetEnd() *End {
 	return nil
 }
 
+func (x *Message) GetQuestion() *Question {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Question); ok {
+			return x.Question
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnswer() *Answer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Answer); ok {
+			return x.Answer
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -425,6 +445,15 @@ type Message_End struct {
 	End *End `protobuf:"bytes,14,opt,name=end,proto3,oneof"`
 }
 
+type Message_Question struct {
+	// Outside any session. An answer repeats its question's number in `session`.
+	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
+}
+
+type Message_Answer struct {
+	Answer *Answer `protobuf:"bytes,21,opt,name=answer,proto3,oneof"`
+}
+
 func (*Message_Subscribe) isMessage_Body() {}
 
 func (*Message_Differences) isMessage_Body() {}
@@ -448,6 +477,10 @@ func (*Message_Progress) isMessage_Body() {}
 func (*Message_Audited) isMessage_Body() {}
 
 func (*Message_End) isMessage_Body() {}
+
+func (*Message_Question) isMessage_Body() {}
+
+func (*Message_Answer) isMessage_Body() {}
 
 type Subscribe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +601,9 @@ type Start struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Frontier uint64                 `protobuf:"varint,1,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	// The sender may lack tombstones up to this version.
-	Horizon       uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Every drop that the sender knows of. One that learns of another ends its sessions.
+	Drops         []*Drop `protobuf:"bytes,3,rep,name=drops,proto3" json:"drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +652,66 @@ func (x *Start) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *Start) GetDrops() []*Drop {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
+}
+
+// Drop says that all of a table's rows were deleted at a version.
+type Drop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drop) Reset() {
+	*x = Drop{}
+	mi := &file_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drop) ProtoMessage() {}
+
+func (x *Drop) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drop.ProtoReflect.Descriptor instead.
+func (*Drop) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Drop) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Drop) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -625,7 +720,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +732,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +745,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -668,7 +763,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +775,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +788,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -746,7 +841,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +853,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +866,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -817,7 +912,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +924,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +937,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -911,7 +1006,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1018,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1031,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mend) GetSenderFrontier() uint64 {
@@ -958,7 +1053,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1065,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1078,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -1025,7 +1120,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1132,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1145,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -1121,7 +1216,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1228,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1241,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -1192,7 +1287,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1299,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1312,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -1278,7 +1373,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1385,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1398,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 // Reads counts a receiver's lookups since its last report.
@@ -1320,7 +1415,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1427,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1440,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -1376,6 +1471,182 @@ func (x *Reads) GetCounts() []uint32 {
 	return nil
 }
 
+// Question asks a relay about one row, for an operator.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_wire_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Question) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Question) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+type Answer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Found   bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	// The frontier's proved age, or negative if there is no proof.
+	AgeMs         int64   `protobuf:"zigzag64,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Waits         []*Wait `protobuf:"bytes,4,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Answer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Answer) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *Answer) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Answer) GetWaits() []*Wait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+// Wait says that a row is queued for a region.
+type Wait struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Since the first change that the region lacks, or negative if that is not known.
+	AgeMs         int64 `protobuf:"zigzag64,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Wait) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Wait) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // Note tells the origin's followers what their leader has fed.
 type Note struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1388,7 +1659,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1671,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1684,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -1442,7 +1713,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1725,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1738,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -1505,7 +1776,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1788,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1801,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -1571,7 +1842,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x9e\x05\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x84\x06\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
@@ -1587,7 +1858,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x04gone\x18\v \x01(\v2\x12.freshet.wire.GoneH\x00R\x04gone\x124\n" +
 	"\bprogress\x18\f \x01(\v2\x16.freshet.wire.ProgressH\x00R\bprogress\x121\n" +
 	"\aaudited\x18\r \x01(\v2\x15.freshet.wire.AuditedH\x00R\aaudited\x12%\n" +
-	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03endB\x06\n" +
+	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x124\n" +
+	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
+	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
 	"\x04body\"\x8c\x01\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
@@ -1595,10 +1868,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
 	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\r\n" +
-	"\vUnsubscribe\"=\n" +
+	"\vUnsubscribe\"g\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\x05\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
+	"\x05drops\x18\x03 \x03(\v2\x12.freshet.wire.DropR\x05drops\"6\n" +
+	"\x04Drop\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x05\n" +
 	"\x03End\"\x8e\x01\n" +
 	"\aDigests\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
@@ -1653,7 +1930,18 @@ const file_wire_proto_rawDesc = "" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x1f\n" +
 	"\vprefix_gaps\x18\x03 \x03(\x04R\n" +
 	"prefixGaps\x12\x16\n" +
-	"\x06counts\x18\x04 \x03(\rR\x06counts\"V\n" +
+	"\x06counts\x18\x04 \x03(\rR\x06counts\"2\n" +
+	"\bQuestion\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\"y\n" +
+	"\x06Answer\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x12R\x05ageMs\x12(\n" +
+	"\x05waits\x18\x04 \x03(\v2\x12.freshet.wire.WaitR\x05waits\"5\n" +
+	"\x04Wait\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x12R\x05ageMs\"V\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\x06R\x06author\x126\n" +
 	"\n" +
@@ -1680,7 +1968,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Offer)(nil),       // 1: freshet.wire.Offer
@@ -1688,45 +1976,53 @@ var file_wire_proto_goTypes = []any{
 	(*Subscribe)(nil),   // 3: freshet.wire.Subscribe
 	(*Unsubscribe)(nil), // 4: freshet.wire.Unsubscribe
 	(*Start)(nil),       // 5: freshet.wire.Start
-	(*End)(nil),         // 6: freshet.wire.End
-	(*Digests)(nil),     // 7: freshet.wire.Digests
-	(*Scope)(nil),       // 8: freshet.wire.Scope
-	(*Differences)(nil), // 9: freshet.wire.Differences
-	(*Mend)(nil),        // 10: freshet.wire.Mend
-	(*Rows)(nil),        // 11: freshet.wire.Rows
-	(*Piece)(nil),       // 12: freshet.wire.Piece
-	(*Gone)(nil),        // 13: freshet.wire.Gone
-	(*Progress)(nil),    // 14: freshet.wire.Progress
-	(*Audited)(nil),     // 15: freshet.wire.Audited
-	(*Reads)(nil),       // 16: freshet.wire.Reads
-	(*Note)(nil),        // 17: freshet.wire.Note
-	(*Delivery)(nil),    // 18: freshet.wire.Delivery
-	(*Backlog)(nil),     // 19: freshet.wire.Backlog
+	(*Drop)(nil),        // 6: freshet.wire.Drop
+	(*End)(nil),         // 7: freshet.wire.End
+	(*Digests)(nil),     // 8: freshet.wire.Digests
+	(*Scope)(nil),       // 9: freshet.wire.Scope
+	(*Differences)(nil), // 10: freshet.wire.Differences
+	(*Mend)(nil),        // 11: freshet.wire.Mend
+	(*Rows)(nil),        // 12: freshet.wire.Rows
+	(*Piece)(nil),       // 13: freshet.wire.Piece
+	(*Gone)(nil),        // 14: freshet.wire.Gone
+	(*Progress)(nil),    // 15: freshet.wire.Progress
+	(*Audited)(nil),     // 16: freshet.wire.Audited
+	(*Reads)(nil),       // 17: freshet.wire.Reads
+	(*Question)(nil),    // 18: freshet.wire.Question
+	(*Answer)(nil),      // 19: freshet.wire.Answer
+	(*Wait)(nil),        // 20: freshet.wire.Wait
+	(*Note)(nil),        // 21: freshet.wire.Note
+	(*Delivery)(nil),    // 22: freshet.wire.Delivery
+	(*Backlog)(nil),     // 23: freshet.wire.Backlog
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
 	2,  // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
 	3,  // 2: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	9,  // 3: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	16, // 4: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	10, // 3: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	17, // 4: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	4,  // 5: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
 	5,  // 6: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	7,  // 7: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	11, // 8: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	12, // 9: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	13, // 10: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	14, // 11: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	15, // 12: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	6,  // 13: freshet.wire.Message.end:type_name -> freshet.wire.End
-	8,  // 14: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	10, // 15: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	10, // 16: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	18, // 17: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 7: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	12, // 8: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	13, // 9: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	14, // 10: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	15, // 11: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	16, // 12: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	7,  // 13: freshet.wire.Message.end:type_name -> freshet.wire.End
+	18, // 14: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	19, // 15: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	6,  // 16: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	9,  // 17: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	11, // 18: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	11, // 19: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	20, // 20: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	22, // 21: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1747,6 +2043,8 @@ func file_wire_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Audited)(nil),
 		(*Message_End)(nil),
+		(*Message_Question)(nil),
+		(*Message_Answer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1754,7 +2052,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -333,7 +333,9 @@ type Table struct {
 	Format Format                 `protobuf:"varint,2,opt,name=format,proto3,enum=freshet.v1.Format" json:"format,omitempty"`
 	// The weights in a row. Zero marks a table of dense layers, whose rows
 	// vary in length up to 64 MiB.
-	Dimension     uint32 `protobuf:"varint,3,opt,name=dimension,proto3" json:"dimension,omitempty"`
+	Dimension uint32 `protobuf:"varint,3,opt,name=dimension,proto3" json:"dimension,omitempty"`
+	// A retired table takes no publishes, and may be dropped. Lookups go on.
+	Retired       bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Table) GetDimension() uint32 {
 		return x.Dimension
 	}
 	return 0
+}
+
+func (x *Table) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 type Node struct {
@@ -555,11 +564,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	" \x03(\v2\x11.freshet.v1.TableR\x06tables\x12*\n" +
 	"\aorigins\x18\v \x03(\v2\x10.freshet.v1.NodeR\aorigins\x12(\n" +
 	"\x06relays\x18\f \x03(\v2\x10.freshet.v1.NodeR\x06relays\x12&\n" +
-	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\"e\n" +
+	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\"\x7f\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.freshet.v1.FormatR\x06format\x12\x1c\n" +
-	"\tdimension\x18\x03 \x01(\rR\tdimension\"4\n" +
+	"\tdimension\x18\x03 \x01(\rR\tdimension\x12\x18\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\"4\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa4\x01\n" +

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/partition"
+)
+
+// Partitions returns how many partitions the cluster has.
+func (o *Origin) Partitions() int { return o.shape.Partitions }
+
+// Fingerprint names the cluster, with its partitions and groups.
+func (o *Origin) Fingerprint() string { return o.fingerprint }
+
+// List returns a page of a partition's rows. Like Read, it waits through a change of leader.
+func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
+	group := partition.ID(request.Partition).Group(o.shape.Groups)
+	page, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.List, request)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", request.Table, err)
+	}
+	return page, nil
+}
+
+// Explain says what the origin and each region hold of a row, and when it is due.
+func (o *Origin) Explain(ctx context.Context, table string, id uint64) (*freshetv1.ExplainResponse, error) {
+	found, err := o.table(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	group := partition.Of(found.id().Key(id), o.shape.Partitions).Group(o.shape.Groups)
+	return leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Explain, &freshetv1.ExplainRequest{Table: table, Id: id})
+}
+
+// Drop deletes every row of a table, for good. Each origin node that is up must
+// have it as retired, so that one node's file cannot decide it.
+func (o *Origin) Drop(ctx context.Context, table string) error {
+	if err := o.checkRetired(ctx, table); err != nil {
+		return fmt.Errorf("nothing was dropped: %w", err)
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	for group := range o.shape.Groups {
+		calls.Go(func() error {
+			_, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Drop, &freshetv1.DropRequest{Table: table, Group: uint32(group)})
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return fmt.Errorf("%s may have been dropped in part, so drop it again before it is used: %w", table, err)
+	}
+	return nil
+}
+
+func (o *Origin) checkRetired(ctx context.Context, table string) error {
+	cluster, err := o.describe(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := findTable(tablesOf(cluster), table); err != nil {
+		return err
+	}
+	var inUse []string
+	agreed := 0
+	for _, node := range cluster.Origins {
+		patient, cancel := context.WithTimeout(ctx, describePatience)
+		told, err := o.describeOne(patient, node.Address)
+		cancel()
+		switch {
+		case err != nil:
+		case slices.ContainsFunc(told.Tables, func(t *freshetv1.Table) bool { return t.Name == table && t.Retired }):
+			agreed++
+		default:
+			inUse = append(inUse, node.Name)
+		}
+	}
+	if len(inUse) > 0 {
+		return fmt.Errorf("%s is in use on %v: first give it `retired: true` in the configuration of every origin node", table, inUse)
+	}
+	if agreed < 2 {
+		return errors.New("fewer than two origin nodes answer: `freshet status` says why")
+	}
+	return nil
+}

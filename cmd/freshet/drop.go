@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+type dropCommand struct {
+	originFlags
+	Table          string `arg:"" help:"The table's name."`
+	AcceptDataLoss bool   `help:"Confirm that the table's rows are to be deleted. Only an export can bring them back."`
+}
+
+func (*dropCommand) Help() string {
+	return "First give the table `retired: true` in the configuration, which stops publishes and deletes nothing. " +
+		"After the drop, lookups find none of its rows. Remove `retired` to use the name again, as an empty table."
+}
+
+func (c *dropCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return errors.New("a drop cannot be undone: read `freshet drop --help`, then add --accept-data-loss")
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	origin, err := c.dialOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	defer origin.Close()
+	if err := origin.Drop(ctx, c.Table); err != nil {
+		return err
+	}
+	fmt.Printf("Dropped %s. Each region drops it as soon as it hears from the origin.\n", c.Table)
+	return nil
+}
