@@ -26,6 +26,8 @@ type commandLine struct {
 	Hosts    hostsCommand    `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
 	Verify   verifyCommand   `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
 	Explain  explainCommand  `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
+	Import   importCommand   `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or roll back to a snapshot."`
+	Export   exportCommand   `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
 	Drop     dropCommand     `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`

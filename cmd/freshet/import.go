@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/snapshot"
+)
+
+type importCommand struct {
+	originFlags
+	Paths  []string          `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
+	Table  []string          `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
+	Rename map[string]string `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
+	Others snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	Writer string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
+	Rate   string            `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
+	DryRun bool              `help:"Check the files and count the rows, and publish nothing."`
+}
+
+func (*importCommand) Help() string {
+	return "All files are checked first. Then the rows that differ from the origin's are published, under new versions, " +
+		"so importing an older export rolls back. Stop the trainer first. After an interruption, run it again."
+}
+
+func (c *importCommand) Run(ctx context.Context) (err error) {
+	var rate config.Rate
+	if c.Rate != "" {
+		if rate, err = config.ParseRate(c.Rate); err != nil {
+			return fmt.Errorf("--rate: %w", err)
+		}
+	}
+	origin, err := c.dialOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	defer origin.Close()
+	progress, stop := showProgress()
+	job := snapshot.Import{
+		Origin: origin, Paths: c.Paths, Tables: c.Table, Renames: c.Rename, Others: c.Others, BytesPerSecond: float64(rate) / 8, Progress: progress,
+	}
+	if !c.DryRun {
+		job.Open = c.openWriter
+	}
+	outcomes, err := job.Run(ctx)
+	if stop(); err != nil {
+		return err
+	}
+	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
+	for _, o := range outcomes {
+		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Deleted, o.Kept)
+	}
+	if c.DryRun {
+		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
+	}
+	return columns.Flush()
+}
+
+func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {
+	origins, err := c.addresses()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return client.NewPublisher(ctx, origins, c.Writer)
+}
