@@ -86,8 +86,7 @@ func TestADroppedTableStaysDroppedThroughOldDisksAndItsNameIsUsedAgain(t *testin
 		t.Fatalf("a publish to a retired table: %v", err)
 	}
 	c.checkOrigin(trainer) // retiring deletes nothing
-	_, err := c.command("drop", "items", "--accept-data-loss")
-	c.must(err)
+	c.mustCommand("drop", "items", "--accept-data-loss")
 	trainer.dropped("items")
 	c.retire("items", false)
 	c.must(trainer.step(c.ctx))
@@ -149,4 +148,33 @@ func TestNoSlipDropsATable(t *testing.T) {
 	c.must(errors.Join(c.Origins[0].Stop(), os.WriteFile(c.ConfigPath, right, 0o600), c.Origins[0].Start()))
 	c.checkOrigin(trainer)
 	c.awaitEqual(trainer)
+}
+
+func TestARegionThatWasCutOffDropsATableWithoutItsRowsCrossing(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishPages(trainer)
+	c.awaitEqual(trainer)
+	c.SetCut("europe", c.Origins, true)
+	c.publishPages(trainer) // a backlog, which must go too
+	c.retire("items", true)
+	c.mustCommand("drop", "items", "--accept-data-loss")
+	trainer.dropped("items")
+
+	crossed := c.crossed()
+	c.SetCut("europe", c.Origins, false)
+	c.awaitEqual(trainer)
+	if extra := c.crossed() - crossed; extra > 8*pagesRows {
+		t.Errorf("%.0f bytes crossed, enough to name each row", extra)
+	}
+	for _, node := range c.Processes() {
+		c.await(func() error {
+			if rows, bases := c.metric(node, "freshet_row_memory_bytes"), c.metric(node, "freshet_base_memory_bytes"); rows+bases > pagesRows {
+				return fmt.Errorf("%s keeps %.0f bytes of rows and %.0f of bases", node.Name, rows, bases)
+			}
+			return nil
+		})
+	}
 }
