@@ -10,17 +10,17 @@ PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-ve
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
 .PHONY: help build test verify generate format pin
-.PHONY: test-alerts test-browser
+.PHONY: test-alerts test-browser test-safetensors
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-13s %s\n", $$1, $$2}' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-16s %s\n", $$1, $$2}' Makefile
 
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # The simulation is one goroutine, so the race detector would only slow it.
-test: test-alerts ## Run every test, with the race detector
+test: test-alerts test-safetensors ## Run every test, with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
@@ -30,6 +30,9 @@ test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prom
 	bin/promtool check config deploy/prometheus/prometheus.yaml
 	bin/promtool test rules deploy/prometheus/alerts_test.yaml
 	go test -tags alerts -run TestAlerts ./e2e
+
+test-safetensors: .venv/.test ## Test import and export with the real safetensors library
+	go test -count 1 -tags safetensors -run TestTheRealSafetensors ./e2e
 
 test-browser: ## Test the status page in Chromium, and leave pictures in out/screenshots
 	tools/get-chromium
@@ -53,8 +56,8 @@ verify-format: bin/.tools
 	bin/buf format --diff --exit-code
 
 verify-lint: bin/.tools
-	go vet -tags alerts,browser ./...
-	bin/staticcheck -tags alerts,browser ./...
+	go vet -tags alerts,browser,safetensors ./...
+	bin/staticcheck -tags alerts,browser,safetensors ./...
 	bin/buf lint
 
 verify-modules:
