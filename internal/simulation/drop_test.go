@@ -41,12 +41,14 @@ func TestFaultsWhileTablesAreDroppedAndFilledAgain(t *testing.T) {
 	}
 }
 
-func TestADropSendsNoRowsAndLeavesNothing(t *testing.T) {
+func TestADropLeavesNothing(t *testing.T) {
 	eachLoaded(t, func(w *world) {
 		w.cutFor([2]string{home, "east"}, 3*bound)
 		w.publish(w.rows) // so that there is a backlog, with bases
+		dropped := map[row.Table]bool{}
 		for _, h := range w.rows {
-			if h.newest().value != nil {
+			if !dropped[h.table] {
+				dropped[h.table] = true
 				w.drop(h.table)
 			}
 		}
