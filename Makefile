@@ -7,11 +7,14 @@ GENERATED = $(shell find . -name '*.pb.go' | sort)
 CLUSTERS = e2e lab/serving lab/slice lab/stage
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
+PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
+PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest
+MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
-.PHONY: help build test verify generate format pin
+.PHONY: help build test test-python test-torch verify generate format pin
 .PHONY: test-alerts test-browser test-safetensors
-.PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms
+.PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-16s %s\n", $$1, $$2}' Makefile
@@ -20,7 +23,7 @@ build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # The simulation is one goroutine, so the race detector would only slow it.
-test: test-alerts test-safetensors ## Run every test, with the race detector
+test: test-alerts test-safetensors test-python ## Run every test that needs no browser or PyTorch, with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
@@ -38,13 +41,22 @@ test-browser: ## Test the status page in Chromium, and leave pictures in out/scr
 	tools/get-chromium
 	go test -count 1 -tags browser -run TestBrowser ./e2e
 
-verify: verify-format verify-lint verify-modules verify-generated verify-platforms ## Check format, lint, modules, generated code and other platforms
+test-python: build .venv/.test ## Run only the Python client's tests
+	$(PYTEST) python/tests/client
 
-generate: bin/.tools ## Regenerate Go code from the .proto files
+test-torch: build .venv/.torch ## Check and test the Python code that needs PyTorch and TorchRec, which take 6 GB
+	$(MYPY) python/src python/examples
+	OMP_NUM_THREADS=1 $(PYTEST) python/tests/torch
+
+verify: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python ## Check format, lint, modules, generated code and other platforms
+
+generate: bin/.tools .venv/.test ## Regenerate Go and Python code from the .proto files
 	bin/buf generate
+	$(PROTOC) --python_out python/src --pyi_out python/src
 
-format: bin/.tools ## Format Go and .proto files
+format: bin/.tools .venv/.test ## Format Go, Python and .proto files
 	gofmt -w .
+	.venv/bin/ruff format python
 	bin/buf format --write
 
 pin: .venv/bin/uv ## Pin the Python packages that tests use, after a change to python/pyproject.toml
@@ -76,6 +88,14 @@ verify-platforms:
 	for platform in $(PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./... || exit 1; \
 	done
+
+verify-python: .venv/.test
+	.venv/bin/ruff format --check python
+	.venv/bin/ruff check python
+	$(MYPY) --exclude '/torch' python/src python/bench
+	rm -rf out/python && mkdir -p out/python
+	$(PROTOC) --python_out out/python --pyi_out out/python
+	@diff -r -x '__*' out/python/freshet/v1 python/src/freshet/v1 || { echo "run 'make generate'"; exit 1; }
 
 bin/.tools: tools/go.mod tools/go.sum
 	GOBIN=$(CURDIR)/bin go -C tools install tool

@@ -1,1 +1,26 @@
-"""Publish embedding rows to a Freshet cluster, and look them up."""
+"""Publish embedding rows to a Freshet cluster, and look them up.
+
+A trainer uses a Publisher, and a ranker a Reader. freshet.torch and freshet.torchrec attach them to a model.
+"""
+
+from freshet.errors import FencedError, FreshetError, NotReadyError
+from freshet.formats import Format, decode, encode
+from freshet.publisher import Publisher, Receipt
+from freshet.reader import Reader
+from freshet.rows import Rows, UnansweredError
+from freshet.table import Table
+
+__all__ = [
+    "FencedError",
+    "Format",
+    "FreshetError",
+    "NotReadyError",
+    "Publisher",
+    "Reader",
+    "Receipt",
+    "Rows",
+    "Table",
+    "UnansweredError",
+    "decode",
+    "encode",
+]

@@ -1,0 +1,77 @@
+"""Measures how many rows a second one Python process publishes to a cluster on this machine, and looks up.
+
+Rows start as float32, are acknowledged by two origin nodes, and are checked when they come back.
+"""
+
+import argparse
+import collections
+import statistics
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from freshet import Format, Publisher, Reader, Receipt, decode, encode
+from freshet.local import Cluster
+
+#: How many batches are submitted ahead of the one that is waited for.
+AHEAD = 8
+
+
+def timed(what: str, rows: int, work: Callable[[], None]) -> None:
+    start, cpu = time.perf_counter(), time.process_time()
+    work()
+    seconds, cpu = time.perf_counter() - start, time.process_time() - cpu
+    print(f"{what:14}{rows / seconds:12,.0f} rows/s  {cpu / rows * 1e6:.2f} µs of this process's CPU a row")
+
+
+def measure(cluster: Cluster, format: Format, options: argparse.Namespace) -> None:
+    table, random = format.name.lower(), np.random.default_rng(1)
+    batches = random.integers(2**64, size=(options.rows // options.batch, options.batch), dtype=np.uint64)
+    weights = random.standard_normal((options.batch, options.dimension), np.float32)
+    served = decode(format, encode(format, weights))
+    took = []
+
+    def publish() -> None:
+        receipts: collections.deque[Receipt] = collections.deque()
+        for ids in batches:
+            receipts.append(publisher.submit(table, ids, weights))
+            if len(receipts) > AHEAD:
+                receipts.popleft().wait()
+        for receipt in receipts:
+            receipt.wait()
+
+    def look_up() -> None:
+        for ids in batches:
+            if not np.array_equal(reader.lookup(table, ids).weights(), served):
+                raise SystemExit("a lookup returned other rows than were published")
+
+    with Publisher(cluster.origin_addresses, "bench", tls=cluster.credentials("trainer")) as publisher:
+        timed(f"{table} publish", batches.size, publish)
+    with Reader(cluster.relay_addresses, tls=cluster.credentials("reader")) as reader:
+        while not reader.lookup(table, batches.ravel()).found.all():
+            time.sleep(0.5)
+        timed(f"{table} lookup", batches.size, look_up)
+        for ids in np.array_split(batches.ravel()[:100_000], 1000):
+            start = time.perf_counter()
+            reader.lookup(table, ids).weights()
+            took.append(time.perf_counter() - start)
+    print(f"{table} lookup of 100 rows: median {statistics.median(took) * 1e3:.2f} ms")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--batch", type=int, default=20_000)
+    parser.add_argument("--dimension", type=int, default=128)
+    parser.add_argument("--formats", nargs="+", default=["fp16", "bf16", "int8", "fp32"])
+    parser.add_argument("--tls", action="store_true")
+    options = parser.parse_args()
+    for name in options.formats:
+        tables = [{"name": name, "format": name, "dimension": options.dimension}]
+        with Cluster(tables, budget="10Gbps", shards=2, tls=options.tls) as cluster:
+            measure(cluster, Format[name.upper()], options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,86 @@
+"""Checks a trainer's rows and splits them by group, so that a batch is refused whole before any part is sent."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.arrays import Array, Ids, Positions, as_ids, as_numpy, split
+from freshet.formats import encode
+from freshet.table import MAX_LAYER_BYTES, Table
+from freshet.v1.publish_pb2 import Rows
+
+#: Enough to hide the cost of a request, and little enough to pipeline.
+_PART_BYTES = 512 << 10
+
+
+@dataclass(frozen=True)
+class Batch:
+    table: Table
+    ids: Ids
+    #: A row of bytes for each id, or None to delete them.
+    values: NDArray[np.uint8] | None = None
+    importance: NDArray[np.float32] | None = None
+
+    @classmethod
+    def writing(cls, table: Table, ids: Array, weights: Array, importance: Array | None) -> Self:
+        checked, rows = _distinct(ids), as_numpy(weights)
+        if rows.dtype.kind != "f":
+            raise TypeError(f"weights are {rows.dtype}: give floating-point numbers, which are rounded to the format")
+        if table.dense:
+            rows = _layer(table, checked, rows)
+        elif rows.shape != (len(checked), table.dimension):
+            raise ValueError(
+                f"weights have shape {rows.shape}: give ({len(checked)}, {table.dimension}), "
+                f"a row of table {table.name!r} for each id"
+            )
+        hints = None if importance is None else as_numpy(importance).astype(np.float32)
+        if hints is not None and (hints.shape != checked.shape or not (np.isfinite(hints) & (hints >= 0)).all()):
+            raise ValueError("importance: give a finite number from 0 up for each id")
+        return cls(table, checked, encode(table.format, rows), hints)
+
+    @classmethod
+    def deleting(cls, table: Table, ids: Array) -> Self:
+        return cls(table, _distinct(ids))
+
+    def split(self, partitions: int, groups: int) -> Iterator[tuple[int, Positions]]:
+        """Yields each part's group and rows. Groups take turns, so that sending parts in order keeps all busy."""
+        step = max(1, _PART_BYTES // (self.table.width + 8))
+        parts = [
+            [(group, rows[start : start + step]) for start in range(0, len(rows), step)]
+            for group, rows in split(self.table.partitions(self.ids, partitions) % np.uint16(groups))
+        ]
+        for turn in itertools.zip_longest(*parts):
+            yield from filter(None, turn)
+
+    def fill(self, message: Rows, rows: Positions) -> int:
+        """Puts some rows in a message, and returns about how many bytes they take."""
+        message.table = self.table.name
+        if self.values is None:
+            message.deletes.extend(self.ids[rows].tolist())
+            return 8 * len(rows)
+        message.ids.extend(self.ids[rows].tolist())
+        message.values = values = self.values.take(rows, axis=0).tobytes()
+        if self.importance is not None:
+            message.importance.extend(self.importance[rows].tolist())
+        return 8 * len(rows) + len(values)
+
+
+def _distinct(values: Array) -> Ids:
+    ids = as_ids(values)
+    ordered = np.sort(ids)
+    twice = ordered[1:][ordered[1:] == ordered[:-1]]
+    if len(twice):
+        raise ValueError(f"id {twice[0]} appears twice: keep only its last change")
+    return ids
+
+
+def _layer(table: Table, ids: Ids, weights: NDArray[np.float32]) -> NDArray[np.float32]:
+    if len(ids) != 1:
+        raise ValueError(f"got {len(ids)} ids for the dense table {table.name!r}: publish one layer at a time")
+    if table.format.width(weights.size) > MAX_LAYER_BYTES:
+        raise ValueError(f"{weights.size} weights are over a layer's limit of 64 MiB: publish them as several layers")
+    return weights.reshape(1, -1)

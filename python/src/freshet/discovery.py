@@ -1,0 +1,96 @@
+"""Learns a region's hosts from its relays."""
+
+import time
+from dataclasses import dataclass
+
+import grpc
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.errors import FreshetError
+from freshet.node import Node, describe
+from freshet.table import Table, tables_of
+from freshet.v1.directory_pb2 import DescribeResponse
+
+#: How long a host that no relay lists remains a last resort. Hosts go on serving while their relays restart.
+_FORGET_AFTER = 60.0
+#: How long to wait for one relay, when another has answered.
+_LINGER = 3.0
+
+
+@dataclass(eq=False)
+class Host:
+    node: Node
+    ready: bool = False  # by a relay's latest word
+    shunned: float = 0  # until when, after it failed or stalled; zero once it has answered in time
+    partitions: range = range(0)
+    listed: float = 0
+
+
+@dataclass(frozen=True)
+class Routes:
+    """One view of a region."""
+
+    tables: dict[str, Table]
+    #: Each distinct set of hosts that hold a partition. A lookup chooses once for each, and not for each partition.
+    holders: list[tuple[Host, ...]]
+    #: For each partition, its place in holders.
+    places: NDArray[np.uint16]
+
+
+class Discovery:
+    """Not safe for concurrent use."""
+
+    def __init__(self, relays: list[str], credentials: grpc.ChannelCredentials | None) -> None:
+        self._credentials = credentials
+        self._relays = {address: Node(address, "relay", credentials) for address in relays}
+        self._hosts: dict[str, Host] = {}
+
+    def close(self) -> None:
+        for node in [*self._relays.values(), *(host.node for host in self._hosts.values())]:
+            node.close()
+
+    def refresh(self, timeout: float) -> Routes:
+        """Asks every relay, since each lists only the hosts that it feeds."""
+        known = len(self._relays)
+        descriptions = describe(list(self._relays.values()), timeout, linger=_LINGER)
+        first = descriptions[0]
+        tables: dict[str, Table] = {}
+        for description in descriptions:
+            if (description.site, description.fingerprint) != (first.site, first.fingerprint):
+                raise FreshetError(
+                    f"relays {first.node} and {description.node} serve different regions or clusters: "
+                    "list one region's relays"
+                )
+            tables |= tables_of(description)  # a new table may not have reached every relay
+            self._learn(description)
+        if len(self._relays) > known:
+            return self.refresh(timeout)
+        ready = {host.address for description in descriptions for host in description.hosts if host.ready}
+        for address, host in list(self._hosts.items()):
+            host.ready = address in ready
+            if time.monotonic() - host.listed > _FORGET_AFTER:
+                self._hosts.pop(address).node.close()
+        return self._routes(tables, first.partitions)
+
+    def _learn(self, description: DescribeResponse) -> None:
+        for relay in description.relays:
+            if relay.address not in self._relays:
+                self._relays[relay.address] = Node(relay.address, "relay", self._credentials)
+        for listed in description.hosts:
+            if listed.address not in self._hosts:
+                self._hosts[listed.address] = Host(Node(listed.address, "host", self._credentials))
+            host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
+            host.listed = time.monotonic()
+            if index < count:
+                total = description.partitions
+                host.partitions = range(index * total // count, (index + 1) * total // count)
+
+    def _routes(self, tables: dict[str, Table], partitions: int) -> Routes:
+        holders: list[list[Host]] = [[] for _ in range(partitions)]
+        for _, host in sorted(self._hosts.items()):
+            for hosts in holders[host.partitions.start : host.partitions.stop]:
+                hosts.append(host)
+        distinct: dict[tuple[Host, ...], int] = {}
+        places = [distinct.setdefault(tuple(hosts), len(distinct)) for hosts in holders]
+        return Routes(tables, list(distinct), np.array(places, np.uint16))

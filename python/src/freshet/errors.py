@@ -1,0 +1,40 @@
+"""What can go wrong. A mistake in the arguments is a ValueError or a TypeError, and a deadline a TimeoutError."""
+
+import grpc
+
+
+class FreshetError(Exception):
+    """The cluster refused a call, or could not answer it."""
+
+
+class FencedError(FreshetError):
+    """A newer Publisher has opened the same writer. This one will never publish again."""
+
+
+class NotReadyError(FreshetError):
+    """A host cannot prove that its rows are within the bound. It passes once the host has caught up."""
+
+    def __init__(self, host: str, reason: str, age: float) -> None:
+        super().__init__(host, reason, age)
+        self.host = host
+        self.reason = reason
+        #: How many seconds behind the host may be, or zero if it cannot tell.
+        self.age = age
+
+    def __str__(self) -> str:
+        return f"host {self.host} is not ready: {self.reason}"
+
+
+def passing(error: grpc.RpcError) -> bool:
+    """Whether a call that failed may succeed if repeated."""
+    return error.code() in (
+        grpc.StatusCode.UNAVAILABLE,
+        grpc.StatusCode.RESOURCE_EXHAUSTED,
+        grpc.StatusCode.ABORTED,
+        grpc.StatusCode.CANCELLED,
+        grpc.StatusCode.DEADLINE_EXCEEDED,
+    )
+
+
+def explain(error: grpc.RpcError) -> str:
+    return f"{error.details()} ({error.code().name})"

@@ -1,0 +1,159 @@
+"""Carries one writer's requests to one group, in order and many at a time."""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future
+
+import grpc
+
+from freshet.errors import FencedError, FreshetError, explain, passing
+from freshet.leaders import Leaders
+from freshet.node import Node
+from freshet.v1.publish_pb2 import PublishToGroupRequest
+
+#: Below the 64 that the origin remembers, so a retry is always recognised.
+_SEQUENCES = 32
+_BYTES = 16 << 20
+_RETRY_PAUSE = 0.025
+
+
+class Part:
+    """One request, which is retried until it has an answer or its deadline passes."""
+
+    def __init__(self, request: PublishToGroupRequest, size: int, deadline: float) -> None:
+        self.request = request
+        self.size = size
+        self.deadline = deadline
+        self.sequence = 0
+        self.version: Future[int] = Future()
+
+
+def seconds_until(deadline: float) -> float | None:
+    return None if deadline == math.inf else max(deadline - time.monotonic(), 0)
+
+
+def unacknowledged() -> TimeoutError:
+    return TimeoutError("the origin has not acknowledged in time: `freshet status` may say why")
+
+
+class Lane:
+    """Safe for concurrent use."""
+
+    def __init__(self, group: int, leaders: Leaders) -> None:
+        self._group = group
+        self._leaders = leaders
+        self._changed = threading.Condition()  # guards what follows
+        self._parts: list[Part] = []  # unacknowledged, by rising sequence
+        self._sent = 0  # how many of them are on the current stream
+        self._stream = 0  # rises when a stream ends, which stops its sender
+        self._sequence = 0  # the last one given out
+        self._closed = False
+        self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
+        self._thread.start()
+
+    def push(self, part: Part) -> None:
+        """Queues a part once there is room, or else fails it."""
+        with self._changed:
+            while not self._closed and not self._make_room() and time.monotonic() < part.deadline:
+                expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
+                self._changed.wait(seconds_until(min([part.deadline, *expiries])))
+            if self._closed:
+                part.version.set_exception(FreshetError("the publisher is closed"))
+            elif time.monotonic() >= part.deadline:
+                part.version.set_exception(unacknowledged())
+            else:
+                if part.request.HasField("rows"):
+                    self._sequence += 1
+                    part.request.stamp.sequence = part.sequence = self._sequence
+                self._parts.append(part)
+                self._changed.notify_all()
+
+    def close(self) -> None:
+        """Gives up on all parts. The leaders must have been closed."""
+        with self._changed:
+            self._closed = True
+            self._changed.notify_all()
+        self._thread.join()
+        with self._changed:
+            while self._parts:
+                self._parts.pop().version.set_exception(FreshetError("the publisher is closed"))
+
+    def _make_room(self) -> bool:
+        self._drop_expired()
+        return not self._parts or (
+            sum(part.size for part in self._parts) < _BYTES
+            and self._sequence - self._parts[0].sequence + 1 < _SEQUENCES
+        )
+
+    def _drop_expired(self) -> None:
+        """Those on the stream stay, because answers are matched to parts by their order."""
+        now = time.monotonic()
+        for part in self._parts[self._sent :]:
+            if part.deadline <= now:
+                self._parts.remove(part)
+                part.version.set_exception(unacknowledged())
+
+    def _run(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._parts or self._closed)
+            leader = self._leaders.wait_for(self._group)
+            if leader is None:
+                return
+            try:
+                self._publish(leader)
+            except grpc.RpcError as error:
+                if not passing(error):  # The oldest part was refused. The rest go on a new stream.
+                    self._answer(_refusal(error))
+            with self._changed:
+                self._sent, self._stream = 0, self._stream + 1
+                self._changed.notify_all()
+            time.sleep(_RETRY_PAUSE)
+
+    def _publish(self, leader: Node) -> None:
+        """Sends all unacknowledged parts, and then new ones, until something fails."""
+        try:
+            answers = leader.publish_to_group(self._requests(self._stream))
+        except ValueError:  # its connection has just been closed
+            return
+        with self._leaders.while_leading(self._group, leader, answers):
+            for answer in answers:
+                self._answer(answer.version)
+
+    def _requests(self, stream: int) -> Iterator[PublishToGroupRequest]:
+        """gRPC runs this on a thread of its own."""
+        while request := self._next(stream):
+            yield request
+
+    def _next(self, stream: int) -> PublishToGroupRequest | None:
+        with self._changed:
+            while self._stream == stream:
+                self._drop_expired()
+                if self._sent < len(self._parts):
+                    # A copy, because the sender of a stream that has ended may still be reading the last one.
+                    request = PublishToGroupRequest()
+                    request.CopyFrom(self._parts[self._sent].request)
+                    # If a change of leader lost the part before, this one must not land and shut it out.
+                    request.after = self._parts[self._sent - 1].sequence if self._sent else 0
+                    self._sent += 1
+                    return request
+                self._changed.wait()
+        return None
+
+    def _answer(self, outcome: int | FreshetError) -> None:
+        """Gives the origin's last word to the oldest part. A stream can be refused before any part is on it."""
+        with self._changed:
+            if isinstance(outcome, int) and self._sent:
+                self._parts.pop(0).version.set_result(outcome)
+            elif isinstance(outcome, FreshetError) and self._parts:
+                self._parts.pop(0).version.set_exception(outcome)
+            self._sent = max(self._sent - 1, 0)
+            self._changed.notify_all()
+
+
+def _refusal(error: grpc.RpcError) -> FreshetError:
+    if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
+        return FencedError(f"another publisher has taken over this writer: stop this trainer ({error.details()})")
+    return FreshetError(f"the origin refused: {explain(error)}")

@@ -1,0 +1,152 @@
+"""Runs a real cluster as processes on this machine, for tests and examples. It needs the freshet command."""
+
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Self
+
+from freshet.errors import FreshetError
+from freshet.node import Node, NodeRole, describe, load_credentials
+
+_REGION = "region"
+#: Ports come from below the range for outgoing connections, which could take a node's port while it is down.
+_ports = (10_000 + port % 22_000 for port in itertools.count(random.SystemRandom().randrange(22_000)))
+
+
+class Process:
+    """One node. It keeps its address and its data from one start to the next."""
+
+    def __init__(self, role: str, name: str, folder: Path) -> None:
+        self.name, self.address, self.log = name, _free_address(), folder / f"{name}.log"
+        self.arguments = [role, "--name", name, "--data", str(folder / name), "--listen", self.address]
+        self.running: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        with self.log.open("ab") as log:
+            self.running = subprocess.Popen([_command(), *self.arguments], stdout=log, stderr=log)
+
+    def kill(self) -> None:
+        if self.running:
+            self.running.kill()
+            self.running.wait()
+            self.running = None
+
+
+class Cluster:
+    """Three origin nodes, and one region with two relays and some copies of each shard. Starts ready to use.
+
+    tables and settings are as in docs/configuration.md. With tls, credentials names each role's folder.
+    """
+
+    def __init__(
+        self,
+        tables: Sequence[Mapping[str, object]],
+        *,
+        settings: Mapping[str, object] | None = None,
+        budget: str = "1Gbps",
+        shards: int = 1,
+        copies: int = 1,
+        tls: bool = False,
+    ) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="freshet-"))
+        self.origins = [Process("origin", f"origin-{i}", self.folder) for i in range(3)]
+        self.relays = [Process("relay", f"relay-{i}", self.folder) for i in range(2)]
+        self.hosts = [Process("host", f"host-{i}", self.folder) for i in range(shards * copies)]
+        self.origin_addresses = [origin.address for origin in self.origins]
+        self.relay_addresses = [relay.address for relay in self.relays]
+        self.config = self.folder / "freshet.yaml"
+        self._tls = tls
+        try:
+            self._configure({"tables": tables, **(settings or {})}, budget, shards)
+            for process in self.processes():
+                process.start()
+            self.wait_until_ready()
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Kills every node, and removes its data."""
+        for process in self.processes():
+            process.kill()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def processes(self) -> list[Process]:
+        return self.origins + self.relays + self.hosts
+
+    def credentials(self, role: str) -> Path | None:
+        return self.folder / "certs" / role if self._tls else None
+
+    def wait_until_ready(self, timeout: float = 120) -> None:
+        """Waits until every host is ready, by its own word and by both relays', which is a second or two old."""
+        deadline = time.monotonic() + timeout
+        while not (
+            all(self._ready_hosts(relay, "relay") == len(self.hosts) for relay in self.relays)
+            and all(self._ready_hosts(host, "host") for host in self.hosts)
+        ):
+            for process in self.processes():
+                if process.running and process.running.poll() is not None:
+                    raise FreshetError(f"{process.name} has stopped: {process.log.read_text()[-2000:]}")
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the hosts are not ready: {self.hosts[0].log.read_text()[-2000:]}")
+            time.sleep(0.1)
+
+    def _ready_hosts(self, process: Process, role: NodeRole) -> int:
+        with contextlib.closing(Node(process.address, role, load_credentials(self.credentials("reader")))) as node:
+            try:
+                return sum(host.ready for host in describe([node], timeout=5, linger=0)[0].hosts)
+            except FreshetError:
+                return 0
+
+    def _configure(self, settings: Mapping[str, object], budget: str, shards: int) -> None:
+        def listed(processes: list[Process]) -> list[dict[str, str]]:
+            return [{"name": process.name, "address": process.address} for process in processes]
+
+        layout = {
+            "cluster": "local",
+            "origin": {"site": "training", "nodes": listed(self.origins)},
+            "regions": [{"name": _REGION, "relays": listed(self.relays)}],
+            "links": [{"from": "training", "to": _REGION, "budget": budget}],
+        }
+        self.config.write_text(json.dumps({**layout, **settings}, indent=2))  # JSON is YAML
+        for process in self.origins + self.relays:
+            process.arguments += ["--config", str(self.config)]
+        for i, host in enumerate(self.hosts):
+            host.arguments += ["--region", _REGION, "--shard", f"{i % shards}/{shards}"]
+            host.arguments += ["--relay", ",".join(self.relay_addresses)]
+        if self._tls:
+            certs = [_command(), "certs", "--config", str(self.config), "--out", str(self.folder / "certs")]
+            subprocess.run(certs, check=True, stdout=subprocess.DEVNULL)
+            for process in self.processes():
+                holder = f"host/{_REGION}" if process in self.hosts else f"{process.arguments[0]}/{process.name}"
+                process.arguments += ["--tls", str(self.credentials(holder))]
+
+
+def _command() -> str:
+    command = shutil.which("freshet", path=os.pathsep.join([*os.get_exec_path(), "bin"]))
+    if not command:
+        raise FreshetError("found no freshet command on the PATH or in bin/: run `make build`")
+    return os.path.abspath(command)
+
+
+def _free_address() -> str:
+    for port in itertools.islice(_ports, 1000):
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) != 0:
+                return f"127.0.0.1:{port}"
+    raise FreshetError("found no free port on 127.0.0.1")

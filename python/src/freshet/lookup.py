@@ -1,0 +1,175 @@
+"""Splits one lookup over a region's hosts, and moves to another copy when one is down, slow or not ready."""
+
+import contextlib
+import queue
+import random
+import time
+from dataclasses import dataclass, field
+
+import grpc
+from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
+
+from freshet.arrays import Positions, split
+from freshet.discovery import Host, Routes
+from freshet.errors import FreshetError, NotReadyError, explain
+from freshet.rows import Rows
+from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
+
+#: A generator of its own, so that lookups do not disturb a program that has seeded the shared one.
+_random = random.SystemRandom()
+#: The most hosts asked for one row, so that a region that refuses everything does not multiply its own load.
+_MAX_COPIES = 4
+#: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
+_SHUN_FOR = 1.0
+#: What a host takes in one request.
+_MAX_ROWS, _MAX_BYTES = 1 << 16, 64 << 20
+
+
+@dataclass
+class Patience:
+    """How long to wait for a host before also asking another.
+
+    It learns only from answers, so a stalled host does not lengthen it, and an overloaded region does.
+    """
+
+    least: float
+    usual: float = 0
+
+    def wait(self, heft: int) -> float:
+        return heft * max(self.least, 4 * self.usual)
+
+    def learn(self, took: float, heft: int) -> None:
+        """May lose an update to another thread, which an average can afford."""
+        self.usual += (took / heft - self.usual) / 32
+
+
+@dataclass
+class _Request:
+    """Asks one host for some of a lookup's rows."""
+
+    positions: Positions
+    holders: tuple[Host, ...]
+    asked: tuple[Host, ...]  # for these rows so far; the last is this request's
+    sent: float = field(default_factory=time.monotonic)
+    hedged: bool = False  # the rows have been passed on to another host
+
+
+class Lookup:
+    """Only the calling thread touches it."""
+
+    def __init__(self, rows: Rows, routes: Routes, patience: Patience) -> None:
+        self.failures: list[Exception] = []
+        self._rows = rows
+        self._routes = routes
+        self._patience = patience
+        # How many times longer than a small one this lookup may take.
+        self._heft = 100 if rows.table.dense else 1 + len(rows.ids) // 4096
+        self._unanswered = len(rows.ids)
+        self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
+        self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
+        self._unreachable: set[Host] = set()
+        self._redialled = contextlib.ExitStack()
+
+    def run(self, deadline: float) -> None:
+        try:
+            self._start()
+            self._wait(deadline)
+        finally:
+            for call in self._waiting:
+                call.cancel()
+            self._redialled.close()
+
+    def _start(self) -> None:
+        table, places = self._rows.table, self._routes.places
+        step = min(_MAX_ROWS, _MAX_BYTES // max(table.width, 1))
+        for place, positions in split(places[table.partitions(self._rows.ids, len(places))]):
+            holders = self._routes.holders[place]
+            if not holders:
+                self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
+            for start in range(0, len(positions), step):
+                self._ask(positions[start : start + step], holders, ())
+
+    def _wait(self, deadline: float) -> None:
+        patience = self._patience.wait(self._heft)
+        slow = time.monotonic() + patience
+        while self._unanswered and self._waiting:
+            try:
+                self._finish(self._finished.get(timeout=max(min(slow, deadline) - time.monotonic(), 0)))
+            except queue.Empty:
+                if time.monotonic() >= deadline:
+                    self.failures.append(TimeoutError("the hosts did not answer in time"))
+                    return
+                for request in list(self._waiting.values()):
+                    self._pass_on(request)
+                slow = time.monotonic() + patience
+
+    def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> None:
+        host = self._choose(holders, before)
+        if host is None:
+            return
+        if host.shunned:
+            host.shunned = time.monotonic() + _SHUN_FOR
+        request = _Request(positions, holders, (*before, host))
+        node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
+        try:
+            call = node.lookup(LookupRequest(table=self._rows.table.name, ids=self._rows.ids[positions].tolist()))
+        except ValueError:
+            self.failures.append(FreshetError(f"the connection to host {host.node.address} is closed"))
+            self._pass_on(request)
+            return
+        self._waiting[call] = request
+        call.add_done_callback(self._finished.put)
+
+    def _choose(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> Host | None:
+        """Prefers hosts that are thought to be well. The last resort is to dial afresh those that were out of reach:
+        gRPC fails calls for up to a second between its own attempts, in which a host may have come back.
+        """
+        now = time.monotonic()
+        left = [host for host in holders if host not in before] if len(before) < _MAX_COPIES else []
+        well = [host for host in left if host.ready and now > host.shunned]
+        choices = well or left or [host for host in self._unreachable if before.count(host) == 1]
+        return _random.choice(choices) if choices else None
+
+    def _finish(self, call: "grpc.Future[LookupResponse]") -> None:
+        """Takes an answer's rows, unless another host was quicker with them."""
+        request = self._waiting.pop(call)
+        host = request.asked[-1]
+        try:
+            answer = call.result()
+            if not self._answered(request):
+                self._rows.take(request.positions, answer)
+                self._unanswered -= len(request.positions)
+        except FreshetError as error:
+            self.failures.append(error)
+        except grpc.RpcError as error:
+            refusal = _refusal(error)
+            self.failures.append(refusal or FreshetError(f"host {host.node.address}: {explain(error)}"))
+            if not refusal and error.code() == grpc.StatusCode.UNAVAILABLE:
+                self._unreachable.add(host)
+        else:
+            self._patience.learn(time.monotonic() - request.sent, self._heft)
+            if not request.hedged:
+                host.shunned = 0
+            return
+        self._pass_on(request)
+
+    def _pass_on(self, request: _Request) -> None:
+        """Asks another host for the rows of a request that failed or is slow."""
+        if not request.hedged:
+            request.hedged = True
+            request.asked[-1].shunned = time.monotonic() + _SHUN_FOR
+            if not self._answered(request):
+                self._ask(request.positions, request.holders, request.asked)
+
+    def _answered(self, request: _Request) -> bool:
+        """Rows that are asked for together stay together, so the first speaks for all."""
+        return bool(self._rows.answered[request.positions[0]])
+
+
+def _refusal(error: grpc.RpcError) -> NotReadyError | None:
+    for entry in error.trailing_metadata() or ():
+        if entry.key == "grpc-status-details-bin":
+            refusal = NotReady()
+            if any(detail.Unpack(refusal) for detail in Status.FromString(entry.value).details):
+                return NotReadyError(refusal.host, refusal.reason, refusal.age.ToTimedelta().total_seconds())
+    return None

@@ -1,0 +1,132 @@
+"""A connection to one node, and the calls that clients make on it."""
+
+import os
+import queue
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
+
+import grpc
+
+from freshet.errors import FreshetError, explain, passing
+from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
+from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
+from freshet.v1.publish_pb2 import (
+    PublishToGroupRequest,
+    PublishToGroupResponse,
+    WatchLeadersRequest,
+    WatchLeadersResponse,
+)
+
+Folder: TypeAlias = str | os.PathLike[str]
+NodeRole: TypeAlias = Literal["origin", "relay", "host"]
+Answer_co = TypeVar("Answer_co", covariant=True)
+
+_OPTIONS = [
+    ("grpc.max_receive_message_length", 96 << 20),
+    # gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # Otherwise a node that is dialled afresh would get the old connection, which may be dead.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+class Stream(Protocol[Answer_co]):
+    """The answers of a streaming call. Iterating raises grpc.RpcError once it has failed or was cancelled."""
+
+    def __iter__(self) -> Iterator[Answer_co]: ...
+    def cancel(self) -> bool: ...
+
+
+def load_credentials(folder: Folder | None) -> grpc.ChannelCredentials | None:
+    """Reads a folder that `freshet certs` made. As in the freshet command, the default is $FRESHET_TLS, or no TLS."""
+    folder = folder or os.environ.get("FRESHET_TLS")
+    if not folder:
+        return None
+    try:
+        authority, key, certificate = (Path(folder, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
+    except OSError as error:
+        raise ValueError(f"tls: {error}: give a folder that `freshet certs` made, such as certs/trainer") from None
+    return grpc.ssl_channel_credentials(authority, key, certificate)
+
+
+def list_addresses(addresses: str | Sequence[str]) -> list[str]:
+    listed = [address.strip() for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
+    if not listed or not all(listed):
+        raise ValueError(f"addresses are {addresses!r}: give at least one, as HOST:PORT")
+    return listed
+
+
+class Node:
+    """Connects when first used. Once closed, its calls end as cancelled and new ones raise ValueError."""
+
+    def __init__(self, address: str, role: NodeRole, credentials: grpc.ChannelCredentials | None) -> None:
+        self.address = address
+        self.role = role
+        self._credentials = credentials
+        if credentials is None:
+            self._channel = grpc.insecure_channel(address, _OPTIONS)
+        else:  # A certificate names its node's role, and not its address.
+            name = ("grpc.ssl_target_name_override", f"{role}.freshet")
+            self._channel = grpc.secure_channel(address, credentials, [*_OPTIONS, name])
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def redial(self) -> "Node":
+        return Node(self.address, self.role, self._credentials)
+
+    def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
+        call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
+        return call.future(DescribeRequest(), timeout)
+
+    def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
+        return self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse)).future(request)
+
+    def watch_leaders(self) -> Stream[WatchLeadersResponse]:
+        call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
+        return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest()))
+
+    def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
+        call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
+        return cast(Stream[PublishToGroupResponse], call(requests))
+
+
+def _method(name: str, answer: Any) -> tuple[str, Any, Any]:
+    return f"/freshet.v1.{name}", lambda request: request.SerializeToString(), answer.FromString
+
+
+class SilentError(FreshetError):
+    """No node answered, but one may later."""
+
+
+def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[DescribeResponse]:
+    """Asks all nodes at once. After the first answer it waits only linger seconds for each further one."""
+    finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
+    calls = {node.describe(timeout): node for node in nodes}
+    for call in calls:
+        call.add_done_callback(finished.put)
+    answers: list[DescribeResponse] = []
+    failures, silent = [], False
+    for _ in calls:
+        try:
+            call = finished.get(timeout=linger if answers else None)
+        except queue.Empty:
+            break
+        node = calls[call]
+        try:
+            answer = call.result()
+        except grpc.RpcError as error:
+            failures.append(f"{node.address}: {explain(error)}")
+            silent |= passing(error)
+            continue
+        if answer.role == Role.Value(f"ROLE_{node.role.upper()}"):
+            answers.append(answer)
+        else:
+            failures.append(f"{node.address} is {answer.node}: give the address of one of the {node.role} nodes")
+    for call in calls:
+        call.cancel()
+    if not answers:
+        raise (SilentError if silent else FreshetError)(f"no {nodes[0].role} node answers: {'; '.join(failures)}")
+    return answers

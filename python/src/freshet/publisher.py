@@ -1,0 +1,157 @@
+"""A trainer's connection to the origin."""
+
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.arrays import Array, Positions
+from freshet.batch import Batch
+from freshet.lane import Lane, Part, seconds_until, unacknowledged
+from freshet.leaders import Leaders
+from freshet.node import Folder, Node, SilentError, describe, list_addresses, load_credentials
+from freshet.table import Table, find_table, tables_of
+from freshet.v1.directory_pb2 import DescribeResponse
+from freshet.v1.publish_pb2 import PublishToGroupRequest, Stamp
+
+
+class Receipt:
+    """Stands for a submitted batch."""
+
+    def __init__(self, rows: int, parts: list[tuple[Future[int], Positions]], deadline: float) -> None:
+        self._rows = rows
+        self._parts = parts
+        self._deadline = deadline
+
+    def wait(self) -> NDArray[np.uint64]:
+        """Returns each row's version, once all are on the disks of two origin nodes.
+
+        After an error any of the rows may or may not be published.
+        """
+        versions = np.zeros(self._rows, np.uint64)
+        for version, rows in self._parts:
+            versions[rows] = _wait(version, self._deadline)
+        return versions
+
+
+class Publisher:
+    """Publishes rows as one writer, given the address of one or more origin nodes. Safe for concurrent use.
+
+    Once it is made, earlier publishers of that writer are fenced. So give a trainer the name of the one that it
+    replaces, and trainers that work side by side different names.
+
+    It retries through failures and changes of leader, for timeout seconds in each call or without end for None.
+    Each batch takes effect at most once, and batches take effect in the order in which they were submitted: one
+    that was given up on may have been published, but never over a later one.
+    """
+
+    def __init__(
+        self, origins: str | Sequence[str], writer: str, *, tls: Folder | None = None, timeout: float | None = 60
+    ) -> None:
+        self.timeout = timeout
+        self._credentials = load_credentials(tls)
+        self._leaders = Leaders(list_addresses(origins), self._credentials)
+        self._lanes: list[Lane] = []
+        try:
+            description = self._describe()
+            self._partitions = description.partitions
+            self._lanes = [Lane(group, self._leaders) for group in range(description.groups)]
+            self._stamp = self._open(writer)
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Gives up on all batches that are still unacknowledged."""
+        self._leaders.close()
+        for lane in self._lanes:
+            lane.close()
+
+    def table(self, name: str) -> Table:
+        """Describes a table. It asks again about a name that it does not know, since tables can be added."""
+        if name not in self._tables:
+            self._describe()
+        return find_table(self._tables, name)
+
+    def publish(self, table: str, ids: Array, weights: Array, *, importance: Array | None = None) -> NDArray[np.uint64]:
+        """Submits rows, waits for them, and returns their versions."""
+        return self.submit(table, ids, weights, importance=importance).wait()
+
+    def submit(self, table: str, ids: Array, weights: Array, *, importance: Array | None = None) -> Receipt:
+        """Checks any number of rows, rounds a copy to the table's format, and queues it. After an error none is sent.
+
+        weights has a row for each id, and no id may appear twice. A dense table takes one id, and weights of any
+        shape. importance has, for each id, a hint from 0 (none) upward of how much the change matters.
+
+        It blocks while the queue is full, which is how an overloaded origin slows a trainer.
+        """
+        return self.submit_batch(Batch.writing(self.table(table), ids, weights, importance))
+
+    def delete(self, table: str, ids: Array) -> NDArray[np.uint64]:
+        """Deletes rows, and returns the versions from which they do not exist."""
+        return self.submit_batch(Batch.deleting(self.table(table), ids)).wait()
+
+    def submit_batch(self, batch: Batch) -> Receipt:
+        """Queues rows that are already checked and rounded."""
+        deadline, parts = self._deadline(), []
+        for group, rows in batch.split(self._partitions, len(self._lanes)):
+            request = PublishToGroupRequest(group=group, stamp=self._stamp)
+            parts.append((self._push(request, batch.fill(request.rows, rows), deadline), rows))
+        return Receipt(len(batch.ids), parts, deadline)
+
+    def _open(self, writer: str) -> Stamp:
+        """Moves the writer to a new epoch in every group.
+
+        The epoch is a version of group 0, so no two callers get the same one. Taking it changes nothing, so a first
+        attempt that lands late cannot fence the second.
+        """
+        if not 1 <= len(writer.encode()) <= 128:
+            raise ValueError(f"writer is {writer!r}: give a name of 1 to 128 bytes")
+        deadline = self._deadline()
+        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), 0, deadline), deadline))
+        requests = [PublishToGroupRequest(group=group, stamp=stamp) for group in range(len(self._lanes))]
+        for moved in [self._push(request, 0, deadline) for request in requests]:
+            _wait(moved, deadline)
+        return stamp
+
+    def _push(self, request: PublishToGroupRequest, size: int, deadline: float) -> Future[int]:
+        part = Part(request, size, deadline)
+        self._lanes[request.group].push(part)
+        return part.version
+
+    def _describe(self) -> DescribeResponse:
+        deadline = self._deadline()
+        with contextlib.ExitStack() as stack:
+            nodes = [Node(address, "origin", self._credentials) for address in self._leaders.addresses()]
+            for node in nodes:
+                stack.callback(node.close)
+            while True:
+                try:
+                    description = describe(nodes, timeout=min(self.timeout or math.inf, 20), linger=0)[0]
+                except SilentError as error:
+                    if time.monotonic() > deadline:
+                        raise TimeoutError(str(error)) from None
+                    time.sleep(0.05)
+                else:
+                    self._tables = tables_of(description)
+                    return description
+
+    def _deadline(self) -> float:
+        return math.inf if self.timeout is None else time.monotonic() + self.timeout
+
+
+def _wait(version: Future[int], deadline: float) -> int:
+    if not wait([version], seconds_until(deadline)).done:
+        raise unacknowledged()
+    return version.result()

@@ -1,0 +1,94 @@
+"""A ranker's connection to its region."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Sequence
+from typing import Self
+
+from freshet.arrays import Array, as_ids
+from freshet.discovery import Discovery
+from freshet.errors import FreshetError
+from freshet.lookup import Lookup, Patience
+from freshet.node import Folder, list_addresses, load_credentials
+from freshet.rows import Rows, UnansweredError
+from freshet.table import Table, find_table
+
+_REFRESH_EVERY = 5.0
+#: Limits how often failing lookups send a Reader back to the relays.
+_REFRESH_GAP = 0.25
+#: How long a relay may take to answer before it counts as down.
+_RELAY_PATIENCE = 20.0
+
+
+class Reader:
+    """Looks up rows in one region, given the address of one or more of its relays. Safe for concurrent use.
+
+    It learns the hosts from the relays, splits each lookup over their shards, and moves to another copy when a
+    host is down, is not ready, or has not answered after hedge seconds. While all hosts are slow it waits longer.
+    A lookup takes at most timeout seconds.
+
+    Two copies may differ within the staleness bound, so successive lookups of a row can see its version fall.
+    On any one host it never does.
+    """
+
+    def __init__(
+        self, relays: str | Sequence[str], *, tls: Folder | None = None, timeout: float = 10, hedge: float = 0.02
+    ) -> None:
+        self.timeout = timeout
+        self._patience = Patience(least=max(hedge, 0.001))
+        self._discovery = Discovery(list_addresses(relays), load_credentials(tls))
+        try:
+            self._routes = self._discovery.refresh(_RELAY_PATIENCE)
+        except BaseException:
+            self._discovery.close()
+            raise
+        self._doubt = threading.Event()  # asks for an early refresh
+        self._closed = threading.Event()
+        self._follower = threading.Thread(target=self._follow, name="freshet-discovery", daemon=True)
+        self._follower.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._closed.set()
+        self._doubt.set()
+        self._follower.join()
+        self._discovery.close()
+
+    def table(self, name: str) -> Table:
+        """Describes a table, as last heard."""
+        tables = self._routes.tables
+        if name not in tables:
+            self._doubt.set()
+        return find_table(tables, name)
+
+    def lookup(self, table: str, ids: Array) -> Rows:
+        """Returns any number of rows, whose ids may repeat, or one layer of a dense table.
+
+        Raises UnansweredError if some could not be had from any host.
+        """
+        rows = Rows(self.table(table), as_ids(ids))
+        if rows.table.dense and len(rows.ids) != 1:
+            raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
+        lookup = Lookup(rows, self._routes, self._patience)
+        lookup.run(time.monotonic() + self.timeout)
+        if lookup.failures:
+            self._doubt.set()
+        if not rows.answered.all():
+            raise UnansweredError(rows, lookup.failures)
+        return rows
+
+    def _follow(self) -> None:
+        """Keeps the routes current. While no relay answers, the last ones stand."""
+        while not self._closed.wait(_REFRESH_GAP):
+            self._doubt.wait(_REFRESH_EVERY)
+            self._doubt.clear()
+            if self._closed.is_set():
+                return
+            with contextlib.suppress(FreshetError):
+                self._routes = self._discovery.refresh(_RELAY_PATIENCE)

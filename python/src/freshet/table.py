@@ -1,0 +1,49 @@
+"""Tables, and the arithmetic that says where a row lives. docs/api.md defines it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from freshet.arrays import Ids
+from freshet.formats import Format
+from freshet.v1.directory_pb2 import DescribeResponse
+
+MAX_LAYER_BYTES = 64 << 20
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    format: Format
+    #: The weights in a row, or zero for dense layers, which vary in length.
+    dimension: int
+
+    @property
+    def dense(self) -> bool:
+        return self.dimension == 0
+
+    @property
+    def width(self) -> int:
+        """The bytes in a row, or zero for dense layers."""
+        return 0 if self.dense else self.format.width(self.dimension)
+
+    def partitions(self, ids: Ids, count: int) -> NDArray[np.uint16]:
+        """Each row's partition, in a cluster that has count of them."""
+        table = xxhash.xxh3_64_intdigest(self.name.encode()) << 20 | self.format.value << 16 | self.dimension
+        x = ids ^ np.uint64(table % 2**64)
+        x = (x ^ x >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+        x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+        return np.asarray((x ^ x >> np.uint64(31)) % np.uint64(count), np.uint16)
+
+
+def tables_of(description: DescribeResponse) -> dict[str, Table]:
+    return {table.name: Table(table.name, Format(table.format), table.dimension) for table in description.tables}
+
+
+def find_table(tables: Mapping[str, Table], name: str) -> Table:
+    if name not in tables:
+        raise ValueError(f"unknown table {name!r}: use one of {sorted(tables)}, or add it to the configuration")
+    return tables[name]

@@ -1,0 +1,1 @@
+"""Generated from api/freshet/v1 by `make generate`."""

@@ -1,0 +1,105 @@
+import datetime
+
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ROLE_UNSPECIFIED: _ClassVar[Role]
+    ROLE_ORIGIN: _ClassVar[Role]
+    ROLE_RELAY: _ClassVar[Role]
+    ROLE_HOST: _ClassVar[Role]
+
+class Format(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    FORMAT_UNSPECIFIED: _ClassVar[Format]
+    FORMAT_FP32: _ClassVar[Format]
+    FORMAT_FP16: _ClassVar[Format]
+    FORMAT_BF16: _ClassVar[Format]
+    FORMAT_INT8: _ClassVar[Format]
+ROLE_UNSPECIFIED: Role
+ROLE_ORIGIN: Role
+ROLE_RELAY: Role
+ROLE_HOST: Role
+FORMAT_UNSPECIFIED: Format
+FORMAT_FP32: Format
+FORMAT_FP16: Format
+FORMAT_BF16: Format
+FORMAT_INT8: Format
+
+class DescribeRequest(_message.Message):
+    __slots__ = ("without_hosts",)
+    WITHOUT_HOSTS_FIELD_NUMBER: _ClassVar[int]
+    without_hosts: bool
+    def __init__(self, without_hosts: bool = ...) -> None: ...
+
+class DescribeResponse(_message.Message):
+    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    SITE_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    BOUND_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    ORIGINS_FIELD_NUMBER: _ClassVar[int]
+    RELAYS_FIELD_NUMBER: _ClassVar[int]
+    HOSTS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    role: Role
+    site: str
+    cluster: str
+    fingerprint: str
+    partitions: int
+    groups: int
+    target: _duration_pb2.Duration
+    bound: _duration_pb2.Duration
+    tables: _containers.RepeatedCompositeFieldContainer[Table]
+    origins: _containers.RepeatedCompositeFieldContainer[Node]
+    relays: _containers.RepeatedCompositeFieldContainer[Node]
+    hosts: _containers.RepeatedCompositeFieldContainer[Host]
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
+
+class Table(_message.Message):
+    __slots__ = ("name", "format", "dimension")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_FIELD_NUMBER: _ClassVar[int]
+    DIMENSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    format: Format
+    dimension: int
+    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ...) -> None: ...
+
+class Node(_message.Message):
+    __slots__ = ("name", "address")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    address: str
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
+
+class Host(_message.Message):
+    __slots__ = ("name", "address", "shard_index", "shard_count", "ready", "reason")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    READY_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    address: str
+    shard_index: int
+    shard_count: int
+    ready: bool
+    reason: str
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., ready: bool = ..., reason: _Optional[str] = ...) -> None: ...

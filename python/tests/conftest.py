@@ -1,0 +1,53 @@
+"""Tests run against real clusters, so the freshet command must be on the PATH. The Makefile sees to that."""
+
+import time
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from freshet import FreshetError, Publisher, Reader
+from freshet.local import Cluster
+
+TABLES: list[dict[str, object]] = [
+    *({"name": format, "format": format, "dimension": 8} for format in ("fp32", "fp16", "bf16", "int8")),
+    {"name": "users", "format": "fp32", "dimension": 8},
+    {"name": "items", "format": "fp32", "dimension": 8},
+    {"name": "tower", "format": "fp32", "dense": True},
+]
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with Cluster(TABLES, shards=2, copies=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def publisher(cluster: Cluster) -> Iterator[Publisher]:
+    with Publisher(cluster.origin_addresses[0], "trainer", tls=cluster.credentials("trainer")) as publisher:
+        yield publisher
+
+
+@pytest.fixture
+def reader(cluster: Cluster) -> Iterator[Reader]:
+    with Reader(cluster.relay_addresses[0], tls=cluster.credentials("reader"), timeout=60) as reader:
+        yield reader
+
+
+@pytest.fixture
+def eventually() -> Callable[[Callable[[], object]], None]:
+    """Repeats a check until it neither raises nor returns False. Rows take a moment to reach the hosts."""
+
+    def eventually(check: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 60
+        while True:
+            try:
+                outcome = check()
+                assert outcome is None or outcome
+                return
+            except (AssertionError, FreshetError):
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(0.05)
+
+    return eventually
