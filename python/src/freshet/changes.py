@@ -1,0 +1,98 @@
+"""Which rows of a table have changed since they were published."""
+
+from collections.abc import Iterator
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.arrays import Positions
+from freshet.batch import Batch
+from freshet.table import Table
+
+#: How many rows' marks are searched at a time.
+_BLOCK = 1 << 20
+
+
+class Source(Protocol):
+    """The trainer's weights for one table, or for this process's shard of it."""
+
+    first_id: int
+    rows: int
+    dimension: int
+
+    def read(self, rows: Positions) -> NDArray[np.float32]:
+        """Returns a copy of some rows."""
+
+    def revision(self) -> object:
+        """Returns something that differs after the weights were edited in place."""
+
+
+class Changes:
+    """Marks rows, at a byte each. A row that changes again before it is published still has one mark.
+
+    Invariant, between steps: a row is marked, or on its way to the origin, or published as it now is.
+    """
+
+    def __init__(self, table: Table, source: Source) -> None:
+        if not table.dense and table.dimension != source.dimension:
+            raise ValueError(
+                f"table {table.name!r} has dimension {table.dimension}, and its module {source.dimension}: "
+                "give each module a table of its own dimension"
+            )
+        self.table = table
+        self.source = source
+        self._marked = np.zeros(source.rows, np.bool_)
+        self._revision = source.revision()
+        # Once rows are marked on mere suspicion, a copy of what was published spares those that have not moved.
+        self._published: NDArray[np.uint8] | None = None
+        self._known = np.zeros(source.rows, np.bool_)  # the rows for which that copy is right
+
+    def mark(self, rows: Positions | slice) -> None:
+        self._marked[rows] = True
+
+    def suspect_all(self) -> None:
+        """Any row may have changed. Those that have will be found by comparing."""
+        if self._published is None:
+            self._published = np.zeros((self.source.rows, self.table.format.width(self.source.dimension)), np.uint8)
+        self._marked.fill(True)
+
+    def notice_edits(self) -> None:
+        """Catches what changed weights between steps, such as loading a checkpoint."""
+        revision = self.source.revision()
+        if revision != self._revision:
+            self._revision = revision
+            self.suspect_all()
+
+    def accept_edits(self) -> None:
+        """Ends a step whose changes have all been marked."""
+        self._revision = self.source.revision()
+
+    def marked(self, most: int) -> Iterator[Positions]:
+        """Goes once through the table, so that no row waits behind others that keep changing."""
+        for start in range(0, self.source.rows, _BLOCK):
+            rows = start + np.flatnonzero(self._marked[start : start + _BLOCK].copy())  # a step may be marking
+            for at in range(0, len(rows), most):
+                yield rows[at : at + most]
+
+    def take(self, rows: Positions) -> NDArray[np.float32]:
+        """Unmarks rows and copies them. Call it between steps."""
+        self._marked[rows] = False
+        return self.source.read(rows)
+
+    def batch(self, rows: Positions, weights: NDArray[np.float32]) -> Batch:
+        """Rounds rows that were taken, and leaves out those that would be served as they already are."""
+        try:
+            batch = Batch.writing(self.table, rows + self.source.first_id, weights, None)
+        except ValueError as error:
+            raise ValueError(f"table {self.table.name!r}: {error}") from None
+        if self._published is None or batch.values is None:
+            return batch
+        moved = ~self._known[rows] | (self._published[rows] != batch.values).any(axis=1)
+        self._published[rows], self._known[rows] = batch.values, True
+        return Batch(self.table, batch.ids[moved], batch.values[moved])
+
+    def give_back(self, rows: Positions) -> None:
+        """Takes back rows that may or may not have been published."""
+        self._known[rows] = False
+        self._marked[rows] = True

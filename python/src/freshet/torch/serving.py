@@ -1,0 +1,87 @@
+"""Modules that hold no weights, and look their rows up in a region."""
+
+import torch
+from torch import nn
+from torch.nn import functional
+
+from freshet.errors import FreshetError
+from freshet.reader import Reader
+from freshet.torch.sources import dense_tensors
+
+
+class Embedding(nn.Module):
+    """Stands in for nn.Embedding. A row that was never published is zeros."""
+
+    def __init__(self, reader: Reader, table: str) -> None:
+        super().__init__()
+        self.reader, self.table = reader, table
+        self.embedding_dim = _dimension(reader, table)
+
+    def forward(self, input: torch.Tensor) -> torch.Tensor:
+        ids, places = torch.unique(input, return_inverse=True)
+        return functional.embedding(places, _fetch(self.reader, self.table, ids))
+
+
+class EmbeddingBag(nn.Module):
+    """Stands in for nn.EmbeddingBag, with the same options and arguments. A row that was never published is zeros.
+
+    padding_idx is an id: it does not count from the end when negative, since a table has no end.
+    """
+
+    def __init__(
+        self,
+        reader: Reader,
+        table: str,
+        *,
+        mode: str = "mean",
+        include_last_offset: bool = False,
+        padding_idx: int | None = None,
+    ) -> None:
+        super().__init__()
+        self.reader, self.table = reader, table
+        self.embedding_dim = _dimension(reader, table)
+        self.mode, self.include_last_offset, self.padding_idx = mode, include_last_offset, padding_idx
+
+    def forward(
+        self, input: torch.Tensor, offsets: torch.Tensor | None = None, per_sample_weights: torch.Tensor | None = None
+    ) -> torch.Tensor:
+        ids, places = torch.unique(input, return_inverse=True)
+        padding = [] if self.padding_idx is None else (ids == self.padding_idx).nonzero().flatten().tolist()
+        return functional.embedding_bag(
+            places,
+            _fetch(self.reader, self.table, ids),
+            offsets,
+            mode=self.mode,
+            per_sample_weights=per_sample_weights,
+            include_last_offset=self.include_last_offset,
+            padding_idx=padding[0] if padding else None,
+        )
+
+
+def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
+    """Copies into a module the dense weights that a mirror published from one like it, and returns their version.
+
+    Call it as often as they should be fresh, but not while another thread runs the module.
+    """
+    rows, tensors = reader.lookup(table, [0]), dense_tensors(module)
+    if not rows.found[0]:
+        raise FreshetError(f"the region has no weights of table {table!r} yet: try again once a trainer has published")
+    weights, sizes = torch.from_numpy(rows.weights()[0]), [tensor.numel() for tensor in tensors]
+    if len(weights) != sum(sizes):
+        raise ValueError(
+            f"table {table!r} has {len(weights)} weights, and the module {sum(sizes)}: build it as the trainer does"
+        )
+    with torch.no_grad():
+        for tensor, piece in zip(tensors, torch.split(weights, sizes), strict=True):
+            tensor.copy_(piece.view(tensor.shape))
+    return int(rows.versions[0])
+
+
+def _dimension(reader: Reader, table: str) -> int:
+    if reader.table(table).dense:
+        raise ValueError(f"table {table!r} is dense: use load_dense")
+    return reader.table(table).dimension
+
+
+def _fetch(reader: Reader, table: str, ids: torch.Tensor) -> torch.Tensor:
+    return torch.from_numpy(reader.lookup(table, ids).weights()).to(ids.device)

@@ -1,0 +1,69 @@
+"""A model's weights, as a mirror reads them."""
+
+from collections.abc import Callable
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from freshet.arrays import Positions, as_numpy
+from freshet.changes import Changes
+from freshet.table import MAX_LAYER_BYTES, Table
+
+
+class Matrix:
+    """An embedding table, or a shard of one. It is asked for each time, since a module may replace its weight."""
+
+    def __init__(self, weight: Callable[[], torch.Tensor], first_id: int = 0) -> None:
+        self._weight = weight
+        self.first_id = first_id
+        self.rows, self.dimension = weight().shape
+
+    def read(self, rows: Positions) -> NDArray[np.float32]:
+        weight = self._weight().detach()
+        return as_numpy(weight.index_select(0, torch.from_numpy(rows).to(weight.device)))
+
+    def revision(self) -> object:
+        return _revision(self._weight())
+
+
+class Layers:
+    """A module's dense weights as the one row 0, so that hosts swap them all together."""
+
+    first_id, rows = 0, 1
+
+    def __init__(self, module: nn.Module) -> None:
+        self._module = module
+        self.dimension = sum(tensor.numel() for tensor in dense_tensors(module))
+
+    def read(self, rows: Positions) -> NDArray[np.float32]:
+        return np.concatenate([as_numpy(tensor).ravel() for tensor in dense_tensors(self._module)])[np.newaxis]
+
+    def revision(self) -> object:
+        return [_revision(tensor) for tensor in dense_tensors(self._module)]
+
+
+def track_layers(table: Table, module: nn.Module) -> Changes:
+    layers = Layers(module)
+    if layers.dimension == 0 or table.format.width(layers.dimension) > MAX_LAYER_BYTES:
+        raise ValueError(
+            f"table {table.name!r} is dense, and its module has {layers.dimension} weights outside embeddings: "
+            "give each dense table a module with some, and at most 64 MiB"
+        )
+    return Changes(table, layers)
+
+
+def dense_tensors(module: nn.Module) -> list[torch.Tensor]:
+    """The floating-point parameters and buffers of a module, in order, apart from those of embeddings."""
+    return [
+        tensor
+        for part in module.modules()
+        if not isinstance(part, nn.Embedding | nn.EmbeddingBag)
+        for tensor in (*part.parameters(recurse=False), *part.buffers(recurse=False))
+        if tensor.is_floating_point()
+    ]
+
+
+def _revision(tensor: torch.Tensor) -> tuple[int, int]:
+    return tensor.data_ptr(), tensor._version  # autograd counts every edit in place

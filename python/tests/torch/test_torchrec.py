@@ -1,0 +1,46 @@
+"""The adapter, against real TorchRec in two processes and a real cluster."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet.local import Cluster
+
+NAMES = ["by_row", "by_table", "copied", "first_sharer", "second_sharer"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in NAMES]
+    with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize(("kind", "tables"), [("pooled", NAMES), ("sequence", ["by_row", "by_table", "first_sharer"])])
+def test_hosts_serve_the_newest_rows_of_every_shard(cluster, reader, eventually, tmp_path, kind, tables):
+    script = Path(__file__).with_name("torchrec_rank.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    with contextlib.ExitStack() as stack:
+        ranks = []
+        for rank in "01":
+            command = [sys.executable, script, rank, kind, tmp_path, *cluster.origin_addresses]
+            ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
+            stack.callback(ranks[-1].kill)
+        assert [rank.wait() for rank in ranks] == [0, 0]
+    trained, tower = torch.load(tmp_path / "0.pt"), nn.Linear(8, 1)
+
+    def check():
+        for name in tables:
+            assert np.array_equal(reader.lookup(name, range(len(trained[name]))).weights(), trained[name]), name
+        freshet.torch.load_dense(reader, "tower", tower)
+        assert torch.equal(tower.weight, trained["tower"]["weight"])
+
+    eventually(check)

@@ -1,0 +1,208 @@
+"""A model that is being trained, mirrored to a real cluster."""
+
+import functools
+import signal
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+
+import freshet.torch
+from freshet import FencedError, Publisher
+
+ROWS = 300
+
+
+class Model(nn.Module):
+    def __init__(self, users, items):
+        super().__init__()
+        self.users, self.items = users, items
+        self.tower = nn.Sequential(nn.Linear(8, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+
+    def forward(self, users, items):
+        return self.tower(self.users(users) * self.items(items))
+
+
+def make_model(sparse=True, **options):
+    torch.manual_seed(1)
+    return Model(nn.Embedding(ROWS, 8, sparse=sparse, **options), nn.EmbeddingBag(ROWS, 8, sparse=sparse))
+
+
+def loss(model, low=0, high=ROWS):
+    return model(torch.randint(low, high, (4,)), torch.randint(low, high, (4, 3))).square().mean()
+
+
+def step(model, optimizer, **among):
+    model.zero_grad()
+    loss(model, **among).backward()
+    optimizer.step()
+
+
+@pytest.fixture
+def served(reader, eventually):
+    def served(**modules):
+        for table, module in modules.items():
+            eventually(lambda: np.array_equal(reader.lookup(table, range(ROWS)).weights(), module.weight.detach()))  # noqa: B023
+
+    return served
+
+
+@pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+@pytest.mark.parametrize(
+    ("sparse", "make_optimizer"),
+    [
+        (True, optim.SGD),
+        (True, optim.Adagrad),
+        (True, optim.SparseAdam),
+        (True, functools.partial(optim.SGD, momentum=0.9)),
+        (False, optim.SGD),
+        (False, functools.partial(optim.SGD, weight_decay=0.1)),
+        (False, optim.Adam),
+        (False, functools.partial(optim.AdamW, fused=True)),
+    ],
+)
+def test_no_change_is_lost_whatever_the_optimizer(publisher, served, sparse, make_optimizer):
+    model = make_model(sparse)
+    optimizer = make_optimizer([model.users.weight, model.items.weight], lr=0.01)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users, "items": model.items}, every=0) as mirror:
+        for _ in range(20):
+            step(model, optimizer, high=100)
+        mirror.flush()
+        for _ in range(20):  # Momentum and decay go on moving the rows below 100.
+            step(model, optimizer, low=100)
+    served(users=model.users, items=model.items)
+
+
+@pytest.mark.parametrize("sparse", [True, False])
+def test_only_rows_that_moved_are_published_and_changes_merge(publisher, sparse):
+    model = make_model(sparse)
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}, every=3600) as mirror:
+        mirror.flush()
+        assert mirror.published == ROWS
+        for _ in range(50):
+            step(model, optimizer, high=5)
+    assert mirror.published == ROWS + 5
+
+
+def test_rows_are_published_while_training_is_idle(publisher, served):
+    model = make_model()
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}, every=0.1) as mirror:
+        mirror.flush()
+        step(model, optimizer)
+        served(users=model.users)
+
+
+def test_changes_from_outside_the_optimizer_are_not_lost(publisher, served):
+    model = make_model(max_norm=1.0)
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users, "items": model.items}) as mirror:
+        mirror.flush()
+        with torch.no_grad():
+            loss(model)  # renormalises the users that it looks up
+        model.items.load_state_dict({"weight": torch.randn(ROWS, 8)})
+        step(model, optimizer)
+        mirror.flush()
+        served(users=model.users, items=model.items)
+        model.items.weight.data[7] = 1
+        mirror.mark("items")
+    served(items=model.items)
+
+
+def test_gradients_from_closures_and_from_several_batches(publisher, served):
+    model = make_model()
+    optimizers = [optim.SGD(part.parameters(), lr=0.1) for part in (model.users, model.items)]
+    with freshet.torch.attach(publisher, optimizers, {"users": model.users, "items": model.items}) as mirror:
+        mirror.flush()
+        loss(model).backward()
+        mirror.flush()
+        optimizers[0].step(lambda: loss(model).backward())
+        optimizers[1].step()
+    served(users=model.users, items=model.items)
+
+
+def test_half_a_step_is_never_published(publisher, reader, eventually):
+    class Halting(optim.SGD):
+        @torch.no_grad()
+        def step(self):
+            for column in users.weight.T:
+                column += 1
+                rows = reader.lookup("fp32", range(ROWS)).weights()  # which also lets the mirror's thread run
+                assert (rows == rows[:, :1]).all()
+
+    users = nn.Embedding.from_pretrained(torch.zeros(ROWS, 8), freeze=False)
+    optimizer = Halting(users.parameters())
+    with freshet.torch.attach(publisher, optimizer, {"fp32": users}, every=0):
+        eventually(lambda: optimizer.step() or reader.lookup("fp32", [0]).weights()[0, 0] > 10)
+
+
+def test_training_goes_on_and_nothing_is_lost_while_the_origin_is_away(cluster, publisher, served, eventually, caplog):
+    model = make_model(sparse=False)
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}, every=0) as mirror:
+        mirror.flush()
+        publisher.timeout = 0.5
+        for origin in cluster.origins:
+            origin.running.send_signal(signal.SIGSTOP)
+        for _ in range(100):
+            step(model, optimizer)
+        eventually(lambda: "will be published again" in caplog.text)
+        with pytest.raises(TimeoutError):
+            mirror.flush(timeout=1)
+        publisher.timeout = 60
+        for origin in cluster.origins:
+            origin.kill()
+            origin.start()
+    served(users=model.users)
+
+
+def test_a_fenced_trainer_is_stopped(cluster, publisher):
+    model = make_model()
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    Publisher(cluster.origin_addresses, "trainer").close()
+    mirror = freshet.torch.attach(publisher, optimizer, {"users": model.users})
+    for action in (mirror.flush, optimizer.step, mirror.close):
+        with pytest.raises(FencedError):
+            action()
+    optimizer.step()
+
+
+def test_a_diverged_model_is_not_published(publisher):
+    model = make_model()
+    nn.init.constant_(model.users.weight, torch.nan)
+    mirror = freshet.torch.attach(publisher, [], {"users": model.users})
+    with pytest.raises(ValueError, match=r"table 'users'.*NaN"):
+        mirror.close()
+
+
+def test_the_served_model_scores_as_the_trained_one(publisher, reader, eventually):
+    model = make_model()
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users, "items": model.items, "tower": model}):
+        for _ in range(20):
+            step(model, optimizer)
+    ranker = Model(freshet.torch.Embedding(reader, "users"), freshet.torch.EmbeddingBag(reader, "items")).eval()
+    users, items = torch.arange(ROWS), torch.randint(ROWS, (ROWS, 5))
+
+    def check():
+        freshet.torch.load_dense(reader, "tower", ranker)
+        return torch.equal(ranker(users, items), model.eval()(users, items))
+
+    eventually(check)
+    with pytest.raises(ValueError, match="build it as the trainer does"):
+        freshet.torch.load_dense(reader, "tower", nn.Linear(2, 2))
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+@pytest.mark.parametrize("padding_idx", [None, 3, 9])
+@pytest.mark.parametrize("include_last_offset", [False, True])
+def test_the_bag_stands_in_for_pytorchs(publisher, reader, eventually, mode, padding_idx, include_last_offset):
+    options = {"mode": mode, "padding_idx": padding_idx, "include_last_offset": include_last_offset}
+    real, stand_in = nn.EmbeddingBag(10, 8, **options), freshet.torch.EmbeddingBag(reader, "items", **options)
+    publisher.publish("items", torch.arange(10), real.weight)
+    ids, offsets = torch.tensor([5, 3, 5, 1, 3, 7]), torch.tensor([0, 0, 3, 4, 6])
+    weights = torch.rand(6) if mode == "sum" else None
+    eventually(lambda: torch.allclose(stand_in(ids, offsets, weights), real(ids, offsets, weights), atol=1e-6))
+    assert torch.equal(stand_in(ids[:0], offsets[:2]), real(ids[:0], offsets[:2]))
