@@ -59,6 +59,8 @@ class Lookup:
 
     def __init__(self, rows: Rows, routes: Routes, patience: Patience) -> None:
         self.failures: list[Exception] = []
+        #: An overloaded host is no news of the routes, and its relays need no more callers.
+        self.overloads = 0
         self._rows = rows
         self._routes = routes
         self._patience = patience
@@ -146,6 +148,7 @@ class Lookup:
             self.failures.append(refusal or FreshetError(f"host {host.node.address}: {explain(error)}"))
             if not refusal and error.code() == grpc.StatusCode.UNAVAILABLE:
                 self._unreachable.add(host)
+            self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
             self._patience.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:

@@ -25,8 +25,8 @@ class Reader:
     """Looks up rows in one region, given the address of one or more of its relays. Safe for concurrent use.
 
     It learns the hosts from the relays, splits each lookup over their shards, and moves to another copy when a
-    host is down, is not ready, or has not answered after hedge seconds. While all hosts are slow it waits longer.
-    A lookup takes at most timeout seconds.
+    host is down, overloaded or not ready, or has not answered after hedge seconds. While all hosts are slow it
+    waits longer. A lookup takes at most timeout seconds.
 
     Two copies may differ within the staleness bound, so successive lookups of a row can see its version fall.
     On any one host it never does.
@@ -77,7 +77,7 @@ class Reader:
             raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
         lookup = Lookup(rows, self._routes, self._patience)
         lookup.run(time.monotonic() + self.timeout)
-        if lookup.failures:
+        if len(lookup.failures) > lookup.overloads:
             self._doubt.set()
         if not rows.answered.all():
             raise UnansweredError(rows, lookup.failures)
