@@ -72,7 +72,7 @@ def serve(
     return reader, Recommender(freshet.torch.Embedding(reader, "users"), freshet.torch.Embedding(reader, "items"))
 
 
-def replay(stream: ratings.Ratings, kbps: int, seconds: float) -> dict[str, torch.Tensor]:
+def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> dict[str, torch.Tensor]:
     """Returns each scorer's log loss for each batch."""
     tables = [nn.Embedding(int(ids.max()) + 1, DIMENSION, sparse=True) for ids in (stream.users, stream.items)]
     for table in tables:
@@ -87,7 +87,7 @@ def replay(stream: ratings.Ratings, kbps: int, seconds: float) -> dict[str, torc
     with contextlib.ExitStack() as stack:
         regions = {}
         for name, policy in POLICIES.items():
-            settings = {"feeds": {"policy": policy}, "staleness": {"target": "60s", "bound": "off"}}
+            settings = {"feeds": {"policy": policy}, "staleness": {"target": f"{target}s", "bound": "off"}}
             cluster = stack.enter_context(Cluster(TABLES, settings=settings, budget=f"{kbps}kbps"))
             regions[name] = serve(stack, cluster, live, optimizer)
         start = time.monotonic()
@@ -120,7 +120,7 @@ def plot(losses: dict[str, torch.Tensor], title: str, path: Path) -> None:
         excess.plot(seen, (loss - losses["live model"]).unfold(0, window, 1).mean(dim=1), color=color)
     whole.set(xlabel="ratings seen", ylabel=f"log loss of the last {window * BATCH:,} (lower is better)")
     excess.set(xlabel="ratings seen", ylabel="log loss above the live model's")
-    whole.legend(title="mean of the whole run")
+    figure.legend(title="mean of the whole run", loc="outside right center")
     figure.savefig(path, dpi=90)
 
 
@@ -129,6 +129,7 @@ def main() -> None:
     parser.add_argument("path", nargs="?", type=Path, help="lines of user::item::rating::seconds (default: made up)")
     parser.add_argument("--kbps", type=int, default=300, help="the link's budget, from 100 (default: 300)")
     parser.add_argument("--seconds", type=float, default=120, help="how long the replay takes (default: 120)")
+    parser.add_argument("--target", type=int, default=60, help="the staleness target in seconds (default: 60)")
     parser.add_argument("--count", type=int, default=100_000, help="how many ratings to make up (default: 100000)")
     parser.add_argument("--plot", type=Path, default=Path("recommender.png"), help="(default: recommender.png)")
     options = parser.parse_args()
@@ -136,7 +137,7 @@ def main() -> None:
     torch.set_num_threads(1)
     warnings.filterwarnings("ignore", "Sparse invariant checks")  # from Adagrad, about its own tensors
     stream = ratings.read(options.path) if options.path else ratings.make_up(options.count)
-    losses = replay(stream, options.kbps, options.seconds)
+    losses = replay(stream, options.kbps, options.seconds, options.target)
     print(f"{'':14}log loss  above live ± standard error")
     for name, loss in losses.items():
         excess = loss - losses["live model"]
