@@ -71,14 +71,16 @@ class DescribeResponse(_message.Message):
     def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
 
 class Table(_message.Message):
-    __slots__ = ("name", "format", "dimension")
+    __slots__ = ("name", "format", "dimension", "retired")
     NAME_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
+    RETIRED_FIELD_NUMBER: _ClassVar[int]
     name: str
     format: Format
     dimension: int
-    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ...) -> None: ...
+    retired: bool
+    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address")
