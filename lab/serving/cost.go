@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/redis"
 	"github.com/larkfeed/freshet/lab/traffic"
@@ -16,13 +19,14 @@ import (
 const (
 	// callers each send a lookup as soon as their last is answered.
 	callers = 16
-	// The two servers take turns this long, so that both meet the same noise.
+	// The servers take turns this long, so that both meet the same noise.
 	turnLength = 500 * time.Millisecond
 )
 
 // contender is a server, and what it has done in its turns.
 type contender struct {
 	*process.Process
+	name     string
 	reader   traffic.Reader
 	rows     int64
 	cpu      time.Duration
@@ -38,23 +42,55 @@ func (b *bench) measureCost(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, peer.Close()) }()
+	contenders := []contender{{name: "Redis", Process: peer.Process, reader: peer}, {name: "Freshet", Process: b.node.Process, reader: b.host}}
+	for i, node := range b.rivals() {
+		defer node.Kill()
+		host, err := b.startRival(ctx, node, b.Rivals[i])
+		if err != nil {
+			return err
+		}
+		defer host.Close()
+		contenders = append(contenders, contender{name: filepath.Base(b.Rivals[i]), Process: node.Process, reader: host})
+	}
 	for _, batch := range []int{lookupRows, 5000} {
 		for range b.Rounds {
-			ours, theirs := contender{Process: b.node.Process, reader: b.host}, contender{Process: peer.Process, reader: peer}
-			turns := max(b.Length/turnLength, 1)
-			for range turns {
-				if err := errors.Join(b.takeTurn(ctx, &ours, batch), b.takeTurn(ctx, &theirs, batch)); err != nil {
-					return err
-				}
+			if err := b.contend(ctx, slices.Clone(contenders), batch); err != nil {
+				return err
 			}
-			describe := func(c contender) string {
-				return fmt.Sprintf("%.2f (%.2f cores, memory %.3f)", c.rowsPerCoreSecond()/1e6, float64(c.cpu)/float64(turns*turnLength), b.memory(c.resident))
-			}
-			b.say("batches of %4d, million rows for each CPU second: Freshet %s, Redis %s: %.2f times",
-				batch, describe(ours), describe(theirs), ours.rowsPerCoreSecond()/theirs.rowsPerCoreSecond())
 		}
 	}
 	return nil
+}
+
+// contend plays one round, and sets each contender against the first.
+func (b *bench) contend(ctx context.Context, contenders []contender, batch int) error {
+	turns := max(b.Length/turnLength, 1)
+	for range turns {
+		for i := range contenders {
+			if err := b.takeTurn(ctx, &contenders[i], batch); err != nil {
+				return err
+			}
+		}
+	}
+	for _, c := range contenders {
+		b.say("batches of %4d, %-10s %.2f million rows for each CPU second, %.2f times Redis (%.2f cores, memory %.3f)", batch, c.name+":",
+			c.rowsPerCoreSecond()/1e6, c.rowsPerCoreSecond()/contenders[0].rowsPerCoreSecond(), float64(c.cpu)/float64(turns*turnLength), b.memory(c.resident))
+	}
+	return nil
+}
+
+// startRival runs another program as a host on the same cores, and waits until it is full and at rest.
+func (b *bench) startRival(ctx context.Context, node *cluster.Node, program string) (traffic.FreshetHost, error) {
+	rival := *b
+	rival.node, node.Command[0] = node, program
+	err := rival.refill()
+	if err == nil {
+		rival.host, err = traffic.DialHost(ctx, node.Machine.Address)
+	}
+	if err != nil {
+		return rival.host, err
+	}
+	return rival.host, errors.Join(rival.awaitLevel(ctx), rival.rest(ctx))
 }
 
 func (b *bench) takeTurn(ctx context.Context, c *contender, batch int) error {

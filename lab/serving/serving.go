@@ -36,6 +36,7 @@ type Command struct {
 	Flooders    int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
 	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
 	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	Rivals      []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 	HostCores   int           `default:"2" help:"How many of the eight cores the host has, from 1 to 4."`
 	FirstCore   int           `default:"0" help:"The first of the eight cores to use, or -1 to confine nothing."`
@@ -109,6 +110,7 @@ func (b *bench) start(ctx context.Context) error {
 		return err
 	}
 	direct.Regions, direct.Shards, direct.Speed = 1, 1, 1
+	direct.Copies = map[string]int{direct.RegionNames()[0]: 2 + len(b.Rivals)}
 	program := b.Freshet
 	if program == "" {
 		if program, err = binary.Build(ctx, binary.Freshet, b.scratch, false); err != nil {
@@ -133,6 +135,9 @@ func (b *bench) start(ctx context.Context) error {
 func (b *bench) load(ctx context.Context) (err error) {
 	b.node = b.cluster.Nodes[slices.IndexFunc(b.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Host })]
 	b.node.Kill()
+	for _, rival := range b.rivals() {
+		rival.Kill()
+	}
 	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving"); err != nil {
@@ -149,6 +154,12 @@ func (b *bench) load(ctx context.Context) (err error) {
 	}
 	b.say("a host with %s of rows, idle: memory %.3f", b.Size, b.memory(b.node.Usage().Resident))
 	return nil
+}
+
+// rivals returns the hosts between the first and the last.
+func (b *bench) rivals() []*cluster.Node {
+	last := len(b.cluster.Nodes) - 1
+	return b.cluster.Nodes[last-len(b.Rivals) : last]
 }
 
 // refill starts the host again, on its own cores and an empty disk.
