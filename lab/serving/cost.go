@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/redis"
 	"github.com/larkfeed/freshet/lab/traffic"
@@ -43,14 +42,15 @@ func (b *bench) measureCost(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, peer.Close()) }()
 	contenders := []contender{{name: "Redis", Process: peer.Process, reader: peer}, {name: "Freshet", Process: b.node.Process, reader: b.host}}
-	for i, node := range b.rivals() {
+	for i, node := range b.spares()[:len(b.Rivals)] {
 		defer node.Kill()
-		host, err := b.startRival(ctx, node, b.Rivals[i])
+		node.Command[0] = b.Rivals[i]
+		rival, err := b.startSpare(ctx, node, b.cores.server)
 		if err != nil {
 			return err
 		}
-		defer host.Close()
-		contenders = append(contenders, contender{name: filepath.Base(b.Rivals[i]), Process: node.Process, reader: host})
+		defer rival.host.Close()
+		contenders = append(contenders, contender{name: filepath.Base(b.Rivals[i]), Process: node.Process, reader: rival.host})
 	}
 	for _, batch := range []int{lookupRows, 5000} {
 		for range b.Rounds {
@@ -77,20 +77,6 @@ func (b *bench) contend(ctx context.Context, contenders []contender, batch int) 
 			c.rowsPerCoreSecond()/1e6, c.rowsPerCoreSecond()/contenders[0].rowsPerCoreSecond(), float64(c.cpu)/float64(turns*turnLength), b.memory(c.resident))
 	}
 	return nil
-}
-
-// startRival runs another program as a host on the same cores, and waits until it is full and at rest.
-func (b *bench) startRival(ctx context.Context, node *cluster.Node, program string) (traffic.FreshetHost, error) {
-	rival := *b
-	rival.node, node.Command[0] = node, program
-	err := rival.refill()
-	if err == nil {
-		rival.host, err = traffic.DialHost(ctx, node.Machine.Address)
-	}
-	if err != nil {
-		return rival.host, err
-	}
-	return rival.host, errors.Join(rival.awaitLevel(ctx), rival.rest(ctx))
 }
 
 func (b *bench) takeTurn(ctx context.Context, c *contender, batch int) error {

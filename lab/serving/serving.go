@@ -28,7 +28,7 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts       []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload" help:"What to measure."`
+	Parts       []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding" help:"What to measure."`
 	Size        scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory."`
 	Rounds      int           `default:"3" help:"How often each measurement is made."`
 	Length      time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
@@ -94,6 +94,7 @@ func (c *Command) run(ctx context.Context, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, b.publisher.Close(), b.host.Close()) }()
 	parts := map[string]func(context.Context) error{
 		"cost": b.measureCost, "latency": b.measureLatency, "failover": b.measureFailover, "overload": b.measureOverload,
+		"feeding": b.measureFeeding,
 	}
 	for _, name := range c.Parts {
 		if err := parts[name](ctx); err != nil {
@@ -110,7 +111,7 @@ func (b *bench) start(ctx context.Context) error {
 		return err
 	}
 	direct.Regions, direct.Shards, direct.Speed = 1, 1, 1
-	direct.Copies = map[string]int{direct.RegionNames()[0]: 2 + len(b.Rivals)}
+	direct.Copies = map[string]int{direct.RegionNames()[0]: 2 + max(len(b.Rivals), fedHosts)}
 	program := b.Freshet
 	if program == "" {
 		if program, err = binary.Build(ctx, binary.Freshet, b.scratch, false); err != nil {
@@ -135,8 +136,8 @@ func (b *bench) start(ctx context.Context) error {
 func (b *bench) load(ctx context.Context) (err error) {
 	b.node = b.cluster.Nodes[slices.IndexFunc(b.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Host })]
 	b.node.Kill()
-	for _, rival := range b.rivals() {
-		rival.Kill()
+	for _, spare := range b.spares() {
+		spare.Kill()
 	}
 	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -156,10 +157,26 @@ func (b *bench) load(ctx context.Context) (err error) {
 	return nil
 }
 
-// rivals returns the hosts between the first and the last.
-func (b *bench) rivals() []*cluster.Node {
-	last := len(b.cluster.Nodes) - 1
-	return b.cluster.Nodes[last-len(b.Rivals) : last]
+// spares returns the hosts between the first and the last, which are down unless a part starts them.
+func (b *bench) spares() []*cluster.Node {
+	return b.cluster.Nodes[slices.Index(b.cluster.Nodes, b.node)+1 : len(b.cluster.Nodes)-1]
+}
+
+// startSpare starts a host on an empty disk, and waits until it is full and at rest.
+func (b *bench) startSpare(ctx context.Context, node *cluster.Node, on coreSet) (*bench, error) {
+	spare := *b
+	spare.node, spare.cores.server = node, on
+	err := spare.refill()
+	if err == nil {
+		spare.host, err = traffic.DialHost(ctx, node.Machine.Address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(spare.awaitLevel(ctx), spare.rest(ctx)); err != nil {
+		return nil, errors.Join(err, spare.host.Close())
+	}
+	return &spare, nil
 }
 
 // refill starts the host again, on its own cores and an empty disk.
