@@ -12,8 +12,12 @@ import (
 	"github.com/larkfeed/freshet/internal/store"
 )
 
-// lockedRows is how many rows a lookup reads before it lets writers in.
-const lockedRows = 128
+const (
+	// lockedRows is how many rows a lookup reads before it lets writers in.
+	lockedRows = 128
+	// wholeAhead is how many rows ahead of its reading a lookup asks for the whole of each.
+	wholeAhead = 7
+)
 
 // Reader looks up rows across a node's copies. A lookup mostly waits for memory,
 // and has only a few rows in each partition. So it locks all that it touches,
@@ -54,10 +58,7 @@ func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.K
 	}
 	r.lock(id)
 	defer r.unlock()
-	for views := range slices.Chunk(r.byRow, prefetch.Batch) {
-		readTogether(views, keys, first, found)
-		first += len(views)
-	}
+	readTogether(r.byRow, keys, first, found)
 	afterwards := now() // so that a pause while reading cannot outlast the proof
 	for _, p := range r.locked {
 		if err := r.views[p].copy.ready(afterwards); err != nil {
@@ -107,10 +108,12 @@ func (r *Reader) reset() {
 	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
 }
 
-// readTogether takes each step for all its rows before the next: index, row, and only then reading.
+// readTogether takes each step for all its rows before the next: index, the start of the row, and
+// only then reading. Asking for whole rows sooner would fill the processor's queue with a few
+// of them, each waiting for its page table.
 func readTogether(views []*view, keys []row.Key, first int, found func(int, row.Row)) {
-	var slots [prefetch.Batch]store.Slot
-	var guessed [prefetch.Batch]bool
+	var slots [lockedRows]store.Slot
+	var guessed [lockedRows]bool
 	for i, v := range views {
 		if v.table != nil {
 			v.table.PrefetchIndex(keys[first+i])
@@ -121,7 +124,13 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 			slots[i], guessed[i] = v.table.PrefetchKey(keys[first+i])
 		}
 	}
+	asked := 0
 	for i, v := range views {
+		for ; asked < min(i+wholeAhead, len(views)); asked++ {
+			if guessed[asked] {
+				views[asked].table.PrefetchRow(slots[asked], true)
+			}
+		}
 		rows, key := v.copy.partition.Rows, keys[first+i]
 		if guessed[i] {
 			if stored := v.table.Row(slots[i]); stored.Key == key {

@@ -99,11 +99,11 @@ func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
 // PrefetchIndex asks for the part of the index that holds a key.
 func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
 
-// PrefetchKey asks for the row that a key is likely to have, and returns its slot.
+// PrefetchKey asks for the start of the row that a key is likely to have, and returns its slot.
 // It waits for the index, so call PrefetchIndex for the whole batch first.
 func (t *Table) PrefetchKey(key row.Key) (likely Slot, ok bool) {
 	if likely, ok = t.index.guess(key); ok {
-		t.PrefetchRow(likely, true)
+		t.PrefetchRow(likely, false)
 	}
 	return likely, ok
 }
