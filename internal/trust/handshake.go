@@ -1,0 +1,95 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// Config returns the settings for one handshake, at either end. A caller must
+// set ServerName. An answering end that takes callers without a certificate may lower ClientAuth.
+func (c *Credentials) Config() *tls.Config {
+	r, _ := c.current()
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{r.own},
+		RootCAs:      r.authorities,
+		ClientCAs:    r.authorities,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		// A resumed session would outlive the certificate or the authority that began it.
+		SessionTicketsDisabled: true,
+		// Small first records are for browsers. Here they would only be more headers.
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection:            c.verifyCluster,
+	}
+}
+
+func (c *Credentials) verifyCluster(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return nil // which ClientAuth has allowed
+	}
+	other, err := identityOf(state.PeerCertificates[0])
+	if err == nil && other.Cluster != c.Cluster {
+		err = fmt.Errorf("its certificate is for cluster %q, and ours for %q: check the address, and the folder given to --tls", other.Cluster, c.Cluster)
+	}
+	return err
+}
+
+// Handshake runs a connection's handshake, and returns who is at the other end.
+func Handshake(ctx context.Context, conn *tls.Conn) (Identity, error) {
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return Identity{}, explain(err)
+	}
+	state := conn.ConnectionState()
+	return Caller(&state), nil
+}
+
+// explain adds what to do about a handshake that failed.
+func explain(err error) error {
+	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		return errors.New("the other end does not use TLS: give --tls to both ends, or to neither")
+	}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		return fmt.Errorf("%w: both ends need credentials from the same `freshet certs` folder", err)
+	}
+	if wrong, ok := errors.AsType[x509.HostnameError](err); ok {
+		if found, err := identityOf(wrong.Certificate); err == nil {
+			return fmt.Errorf("the certificate there is for %s, where %s was expected: give the address of that kind of node", found, wrong.Host)
+		}
+	}
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return fmt.Errorf("%w: check both clocks, or renew the other end's certificate with `freshet certs`", err)
+	}
+	return err
+}
+
+// DialOption has a gRPC client use the credentials. It needs [Expect] beside it.
+func (c *Credentials) DialOption() grpc.DialOption {
+	if c == nil {
+		return grpc.WithTransportCredentials(insecure.NewCredentials())
+	}
+	return grpc.WithTransportCredentials(calling{credentials.NewTLS(nil), c})
+}
+
+// Expect has a gRPC client that uses TLS accept only a node of the role.
+func Expect(role Role) grpc.DialOption { return grpc.WithAuthority(role.ServerName()) }
+
+// calling is gRPC's own TLS, with the folder's files as they are at each handshake.
+type calling struct {
+	credentials.TransportCredentials
+	own *Credentials
+}
+
+func (c calling) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := credentials.NewTLS(c.own.Config()).ClientHandshake(ctx, authority, conn)
+	return secured, info, explain(err)
+}
+
+func (c calling) Clone() credentials.TransportCredentials { return c }
