@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const (
@@ -29,12 +30,25 @@ const (
 	answerWindow = 16 << 20
 )
 
-// dial returns a connection that connects when first used. The caller's options win.
-func dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
+// TLS returns the option that has a client use a folder from `freshet certs`. Each
+// new connection takes the files as they are then, so renewing them needs no restart.
+// The folder "" is for a cluster without TLS.
+func TLS(folder string) (grpc.DialOption, error) {
+	credentials, err := trust.Load(folder)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.DialOption(), nil
+}
+
+// dial returns a connection that connects when first used, and under TLS only to
+// a node of the role. The caller's options win.
+func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	// gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		trust.Expect(role),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectPatience}),
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),

@@ -14,6 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // forgetAfter is how long a host that no relay lists remains a last resort.
@@ -50,7 +51,7 @@ func (d *discovery) addRelay(address string) error {
 	if d.relays[address] != nil {
 		return nil
 	}
-	connection, err := dial(address, d.options)
+	connection, err := dial(trust.Relay, address, d.options)
 	if err == nil {
 		d.relays[address] = connection
 	}
@@ -102,7 +103,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 	}
 	for _, host := range description.Hosts {
 		if d.servers[host.Address] == nil {
-			connection, err := dial(host.Address, d.options)
+			connection, err := dial(trust.Host, host.Address, d.options)
 			if err != nil {
 				return err
 			}

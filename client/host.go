@@ -13,6 +13,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // NotReadyError is a host's refusal to answer because it cannot prove that its
@@ -37,7 +38,7 @@ type Host struct {
 
 // DialHost connects to the host at address, which need not be ready.
 func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (*Host, error) {
-	connection, err := dial(address, options)
+	connection, err := dial(trust.Host, address, options)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // replacePatience outlasts the few seconds for which a leader takes a silent node to be up.
@@ -125,7 +126,7 @@ func askOrigins[Response any](
 	var asking sync.WaitGroup
 	for i, node := range cluster.Origins {
 		asking.Go(func() {
-			connection, err := dial(node.Address, options)
+			connection, err := dial(trust.Origin, node.Address, options)
 			if err == nil {
 				defer connection.Close()
 				answers[i], err = call(ctx, connection)

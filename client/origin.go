@@ -12,6 +12,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // Origin reads rows from the origin's leaders. It is for operators and checks:
@@ -138,4 +139,6 @@ func (o *Origin) describeOne(ctx context.Context, address string) (*freshetv1.De
 	}
 }
 
-func (o *Origin) dial(address string) (*grpc.ClientConn, error) { return dial(address, o.options) }
+func (o *Origin) dial(address string) (*grpc.ClientConn, error) {
+	return dial(trust.Origin, address, o.options)
+}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // Status returns the state of the whole cluster, given the address of one or more origin nodes.
@@ -33,7 +34,7 @@ func Verify(ctx context.Context, origins []string, options ...grpc.DialOption) (
 
 // Hosts lists the hosts that a relay feeds, and why any is not ready.
 func Hosts(ctx context.Context, relay string, options ...grpc.DialOption) ([]*freshetv1.Host, error) {
-	connection, err := dial(relay, options)
+	connection, err := dial(trust.Relay, relay, options)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func quickestOrigin(ctx context.Context, addresses []string, options []grpc.Dial
 }
 
 func reachOrigin(ctx context.Context, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
-	connection, err := dial(address, options)
+	connection, err := dial(trust.Origin, address, options)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const tightBudget config.Rate = 400e3
@@ -30,7 +31,7 @@ func (c cluster) outrun(t *trainer) {
 
 func (c cluster) status() *freshetv1.StatusResponse {
 	c.t.Helper()
-	status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+	status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
 	c.must(err)
 	return status
 }
@@ -113,7 +114,7 @@ func TestABudgetChangesWithoutARestart(t *testing.T) {
 	}
 	c.must(trainer.publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{1}, Values: client.Encode(nil, client.FP32, layer)}))
 	time.Sleep(2 * time.Second)
-	if trainer.checkHost(c.ctx, c.Hosts[0].Address) == nil {
+	if trainer.checkHost(c.ctx, c.Hosts[0].Address, c.As(trust.Reader)) == nil {
 		t.Fatalf("8 MiB crossed a link of %s at once", config.MinimumBudget)
 	}
 	c.must(c.SetBudget(c.ctx, "europe", 1e9))

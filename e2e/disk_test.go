@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // bulkRows of items, beside the trainer's usual rows, make a refill too large to hide on a link.
@@ -119,7 +120,7 @@ func (c cluster) awaitAnswers(witness *ranker, process *local.Process) {
 		ids[number] = idOf(number)
 	}
 	c.await(func() error {
-		host, err := client.DialHost(c.ctx, process.Address)
+		host, err := client.DialHost(c.ctx, process.Address, c.As(trust.Reader))
 		if err != nil {
 			return err
 		}
@@ -136,7 +137,7 @@ func (c cluster) awaitAnswers(witness *ranker, process *local.Process) {
 func (c cluster) expectNothingToMend() {
 	c.t.Helper()
 	c.must(c.AwaitReady(c.ctx))
-	verdict, err := client.Verify(c.ctx, local.Addresses(c.Origins))
+	verdict, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
 	for _, audit := range verdict.Audits {
 		if !audit.Complete || audit.RelayRowsMended+audit.HostRowsMended > 0 {
@@ -145,8 +146,8 @@ func (c cluster) expectNothingToMend() {
 	}
 }
 
-func get(process *local.Process, path string) (string, error) {
-	response, err := http.Get("http://" + process.Address + path)
+func (c cluster) fetch(process *local.Process, path string) (string, error) {
+	response, err := request(c.Credentials(trust.Monitor), process.Address, path)
 	if err != nil {
 		return "", err
 	}
@@ -161,7 +162,7 @@ func get(process *local.Process, path string) (string, error) {
 func (c cluster) awaitReadyz(process *local.Process) {
 	c.t.Helper()
 	c.await(func() error {
-		_, err := get(process, "/readyz")
+		_, err := c.fetch(process, "/readyz")
 		return err
 	})
 }
@@ -169,7 +170,7 @@ func (c cluster) awaitReadyz(process *local.Process) {
 // metric returns the value of a series, which must exist.
 func (c cluster) metric(process *local.Process, series string) float64 {
 	c.t.Helper()
-	text, err := get(process, "/metrics")
+	text, err := c.fetch(process, "/metrics")
 	c.must(err)
 	_, text, _ = strings.Cut(text, "\n"+series+" ")
 	text, _, _ = strings.Cut(text, "\n")

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 var heavy = flag.Bool("heavy", false, "also run the tests that take gigabytes of memory and disk")
@@ -64,7 +64,7 @@ func TestALaggingMemberCatchesUpFromALargeSnapshotUnderLoad(t *testing.T) {
 	stopLoading, stopTraining := c.inBackground(burst), c.inBackground(func() error { return trainer.step(c.ctx) })
 	c.must(laggard.Start())
 	c.await(func() error {
-		if _, err := get(laggard, "/readyz"); err != nil || !strings.Contains(laggard.Log(100), "snapshot loaded") {
+		if _, err := c.fetch(laggard, "/readyz"); err != nil || !strings.Contains(laggard.Log(100), "snapshot loaded") {
 			return fmt.Errorf("it has loaded no snapshot: %v", err)
 		}
 		return nil
@@ -107,7 +107,7 @@ func TestAnOverloadedOriginPushesBackAndLosesNothing(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return nil
 	})
-	connection, err := grpc.NewClient(leader.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(leader.Address, c.As(trust.Trainer), trust.Expect(trust.Origin))
 	c.must(err)
 	defer connection.Close()
 
@@ -135,7 +135,7 @@ func TestAnOverloadedOriginPushesBackAndLosesNothing(t *testing.T) {
 	stopWatching()
 	t.Logf("%d MiB took %v, with %d plain calls refused; the leader's memory peaked at %.0f MiB",
 		2*trainers*8, time.Since(began), refusals.Load(), peak/(1<<20))
-	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins))
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Trainer))
 	c.must(err)
 	defer origin.Close()
 	got, err := origin.Read(c.ctx, "items", rows.IDs)

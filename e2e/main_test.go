@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 
 	// The command is built apart from the test. These imports tell the test cache what it is made of.
 	_ "github.com/larkfeed/freshet/internal/demo"
@@ -68,7 +69,7 @@ tables:
 
 // smallest is the least that is still a cluster.
 func smallest() local.Plan {
-	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Budget: 1e9, Settings: settings}
+	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Budget: 1e9, TLS: true, Settings: settings}
 }
 
 // cluster is a running cluster whose failures fail a test.
@@ -100,7 +101,7 @@ func (c cluster) stop() {
 		c.t.Error(err)
 	}
 	if c.t.Failed() {
-		status, _ := exec.Command(binary, "status", "--config", c.ConfigPath).CombinedOutput()
+		status, _ := exec.Command(binary, "status", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor)).CombinedOutput()
 		c.t.Logf("status:\n%s", status)
 		for _, process := range c.Processes() {
 			c.t.Logf("the log of %s ends:\n%s", process.Name, strings.TrimSpace(process.Log(15)))
@@ -123,7 +124,7 @@ func (c cluster) await(check func() error) {
 
 func (c cluster) publisher(writer string) *client.Publisher {
 	c.t.Helper()
-	publisher, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), writer)
+	publisher, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), writer, c.As(trust.Trainer))
 	c.must(err)
 	c.t.Cleanup(func() { publisher.Close() })
 	return publisher
@@ -131,7 +132,7 @@ func (c cluster) publisher(writer string) *client.Publisher {
 
 func (c cluster) reader(region string) *client.Reader {
 	c.t.Helper()
-	reader, err := client.NewReader(c.ctx, local.Addresses(c.Relays[region][:1]))
+	reader, err := client.NewReader(c.ctx, local.Addresses(c.Relays[region][:1]), c.As(trust.Reader))
 	c.must(err)
 	c.t.Cleanup(func() { reader.Close() })
 	return reader

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 func planted(weight float32) []byte {
@@ -39,7 +40,7 @@ func (c cluster) plant(t *trainer) (group int, forge func(node *local.Process, w
 func (c cluster) awaitWarning(code, subject string) {
 	c.t.Helper()
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
 		for _, warning := range status.GetWarnings() {
 			if warning.Code == code && warning.Subject == subject {
 				return nil
@@ -113,7 +114,7 @@ func TestMembersThatAllDifferMendNoRegion(t *testing.T) {
 	if output, err := c.command("verify"); err == nil || strings.Count(output, "no majority") != 3 {
 		t.Errorf("verify ended with %v:\n%s", err, output)
 	}
-	c.must(trainer.checkHost(c.ctx, c.Hosts[0].Address))
+	c.must(trainer.checkHost(c.ctx, c.Hosts[0].Address, c.As(trust.Reader)))
 }
 
 func TestAuditsComeRoundByThemselves(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/checkpoint"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // forge replaces bytes in a stopped node's checkpoints, and gives them valid checksums again.
@@ -68,7 +69,7 @@ func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
 		return err
 	})
 
-	response, err := client.Verify(c.ctx, local.Addresses(c.Origins))
+	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
 	mended := uint64(0)
 	for _, audit := range response.Audits {
@@ -79,7 +80,7 @@ func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
 	if mended != 1 {
 		t.Errorf("mended %d rows on hosts, want 1", mended)
 	}
-	c.must(trainer.checkHost(c.ctx, host.Address))
+	c.must(trainer.checkHost(c.ctx, host.Address, c.As(trust.Reader)))
 }
 
 func TestATableIsAddedAndABadEditRefusedWithoutARestart(t *testing.T) {

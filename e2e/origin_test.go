@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // train publishes a few batches to every table.
@@ -28,7 +29,7 @@ func (c cluster) train(t *trainer) {
 // checkOrigin fails unless the origin has every row as it was last acknowledged.
 func (c cluster) checkOrigin(t *trainer) {
 	c.t.Helper()
-	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins))
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Trainer))
 	c.must(err)
 	defer origin.Close()
 	ids := map[string][]uint64{}
@@ -50,7 +51,7 @@ func (c cluster) checkOrigin(t *trainer) {
 func (c cluster) awaitWhole() {
 	c.t.Helper()
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
 		for _, g := range status.GetGroups() {
 			if g.Leader == "" || len(g.Members) != 3 {
 				return fmt.Errorf("group %d is not whole: %v", g.Group, status.Warnings)
@@ -73,7 +74,7 @@ func (c cluster) checkStuck(publisher *client.Publisher, why string) {
 		c.t.Fatal("a row was acknowledged")
 	}
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins))
+		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
 		if warnings := fmt.Sprint(status.GetWarnings()); err == nil && !strings.Contains(warnings, why) {
 			return fmt.Errorf("no warning says %q: %s", why, warnings)
 		}
@@ -82,7 +83,7 @@ func (c cluster) checkStuck(publisher *client.Publisher, why string) {
 }
 
 func (c cluster) command(arguments ...string) (string, error) {
-	output, err := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath)...).CombinedOutput()
+	output, err := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Operator))...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, output)
 	}

@@ -8,12 +8,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 func TestPipelinedBatchesLandInOrderThroughAFailover(t *testing.T) {
@@ -44,7 +44,7 @@ func TestPipelinedBatchesLandInOrderThroughAFailover(t *testing.T) {
 		}
 		latest = versions
 	}
-	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins))
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Trainer))
 	c.must(err)
 	defer origin.Close()
 	rows, err := origin.Read(c.ctx, "users", batch.IDs[:1])
@@ -57,7 +57,7 @@ func TestPipelinedBatchesLandInOrderThroughAFailover(t *testing.T) {
 // A trainer in another language needs only these calls, on any one node.
 func TestAnyNodeTakesStampedPublishes(t *testing.T) {
 	c := start(t, smallest())
-	connection, err := grpc.NewClient(c.Origins[1].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(c.Origins[1].Address, c.As(trust.Trainer), trust.Expect(trust.Origin))
 	c.must(err)
 	defer connection.Close()
 	node := freshetv1.NewPublishServiceClient(connection)

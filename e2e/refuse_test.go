@@ -15,24 +15,47 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/port"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
+// dial connects to any node as the operator.
 func (c cluster) dial(address string) *grpc.ClientConn {
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	return c.dialAs(address, c.As(trust.Operator))
+}
+
+func (c cluster) dialAs(address string, as grpc.DialOption) *grpc.ClientConn {
+	connection, err := grpc.NewClient(address, as, grpc.WithAuthority(trust.AnyNode))
 	c.must(err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
 }
 
+// request makes a GET with the credentials in a folder, or in the clear if that is "".
+func request(folder, address, path string) (*http.Response, error) {
+	credentials, err := trust.Load(folder)
+	if err != nil {
+		return nil, err
+	} else if credentials == nil {
+		return http.Get("http://" + address + path)
+	}
+	config := credentials.Config()
+	config.ServerName = trust.AnyNode
+	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, ForceAttemptHTTP2: true}
+	return (&http.Client{Transport: transport}).Get("https://" + address + path)
+}
+
 func (c cluster) get(address, path string) (code int, body string) {
-	response, err := http.Get("http://" + address + path)
+	return c.getAs(c.Credentials(trust.Monitor), address, path)
+}
+
+func (c cluster) getAs(folder, address, path string) (code int, body string) {
+	response, err := request(folder, address, path)
 	c.must(err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
@@ -68,7 +91,7 @@ func TestMalformedBytesHarmNoNode(t *testing.T) {
 	c := start(t, smallest())
 	noise := make([]byte, 1<<16)
 	rand.NewChaCha8([32]byte{}).Read(noise)
-	openings := []string{"", string([]byte{port.FeedByte}), string([]byte{port.FeedByte, 255, 255, 255, 255}), "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"}
+	openings := []string{"", string([]byte{port.FeedByte}), string([]byte{port.FeedByte, 255, 255, 255, 255}), "\x16\x03\x01", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"}
 	for _, node := range c.Processes() {
 		for _, opening := range openings {
 			connection, err := net.Dial("tcp", node.Address)

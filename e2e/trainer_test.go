@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const (
@@ -141,8 +144,8 @@ func (t *trainer) checkPublished(name rowName, answer state) error {
 }
 
 // checkHost fails unless a host holds its share of the latest rows, bit for bit, and nothing else.
-func (t *trainer) checkHost(ctx context.Context, address string) error {
-	host, err := client.DialHost(ctx, address)
+func (t *trainer) checkHost(ctx context.Context, address string, as grpc.DialOption) error {
+	host, err := client.DialHost(ctx, address, as)
 	if err != nil {
 		return err
 	}
@@ -175,7 +178,7 @@ func (t *trainer) checkHost(ctx context.Context, address string) error {
 func (c cluster) awaitEqual(t *trainer) {
 	c.t.Helper()
 	for _, address := range local.Addresses(c.Hosts) {
-		c.await(func() error { return t.checkHost(c.ctx, address) })
+		c.await(func() error { return t.checkHost(c.ctx, address, c.As(trust.Reader)) })
 	}
 }
 

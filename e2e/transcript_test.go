@@ -39,7 +39,7 @@ func TestCommandsWithoutACluster(t *testing.T) { transcripts(t, "alone-*.txtar")
 
 func TestCommandsOnACluster(t *testing.T) {
 	plan := smallest()
-	plan.Shards = 2
+	plan.Shards, plan.TLS = 2, false // TestCommandsUnderTLS has the rest
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	row := client.Encode(nil, client.FP32, []float32{0.5, -1, 2, 0.25})

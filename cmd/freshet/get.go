@@ -22,6 +22,7 @@ type getCommand struct {
 	Relay []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask any ready hosts of this relay's region."`
 	Host  string   `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this host and no other."`
 	JSON  bool     `help:"Print a line of JSON for each row, with all its weights."`
+	tlsFlags
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
@@ -39,14 +40,14 @@ func (c *getCommand) Run(ctx context.Context) error {
 
 func (c *getCommand) lookUp(ctx context.Context) (*client.Rows, error) {
 	if c.Host != "" {
-		host, err := client.DialHost(ctx, c.Host)
+		host, err := client.DialHost(ctx, c.Host, c.dialOption)
 		if err != nil {
 			return nil, err
 		}
 		defer host.Close()
 		return host.Lookup(ctx, c.Table, c.IDs)
 	}
-	reader, err := client.NewReader(ctx, c.Relay)
+	reader, err := client.NewReader(ctx, c.Relay, c.dialOption)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,8 @@ type hostCommand struct {
 	Data      string `required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
 	Advertise string `placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
-	Name      string `help:"A name that is unique in the cluster. The default is the advertised address."`
+	Name      string `help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
+	securityFlags
 	logFlags
 }
 
@@ -24,9 +25,10 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--shard: %w", err)
 	}
+	log := c.logger()
 	outliveHangups()
 	return host.Run(ctx, host.Options{
 		Region: c.Region, Shard: shard, Relay: c.Relay, Data: c.Data,
-		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Log: c.logger(),
+		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
 	})
 }

@@ -11,12 +11,13 @@ import (
 
 type hostsCommand struct {
 	Relay string `required:"" placeholder:"HOST:PORT" help:"The relay whose hosts to list. Ask from inside its region: no budget covers the answer."`
+	tlsFlags
 }
 
 func (c *hostsCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	hosts, err := client.Hosts(ctx, c.Relay)
+	hosts, err := client.Hosts(ctx, c.Relay, c.dialOption)
 	if err != nil {
 		return err
 	}

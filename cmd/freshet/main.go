@@ -31,6 +31,7 @@ type commandLine struct {
 	Drop     dropCommand     `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
+	Certs    certsCommand    `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`
 	Check    checkCommand    `cmd:"" group:"Tools:" help:"Check a configuration file."`
 	Plan     planCommand     `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`
 

@@ -33,7 +33,7 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 	defer cancel()
 	err = client.Replace(ctx, origins, c.Dead, c.With, func(group int, members []string) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(members, ", "))
-	})
+	}, c.dialOption)
 	if err == nil {
 		fmt.Printf("Every group has three voters without %s. Remove it from origin.nodes.\n", c.Dead)
 	}
@@ -61,7 +61,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	outcomes, err := client.Override(ctx, origins, c.Group)
+	outcomes, err := client.Override(ctx, origins, c.Group, c.dialOption)
 	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}

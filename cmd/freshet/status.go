@@ -21,6 +21,7 @@ const patience = 15 * time.Second
 type originFlags struct {
 	Config string   `required:"" xor:"where" placeholder:"FILE" help:"Ask the origin nodes in this configuration."`
 	Origin []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this origin node."`
+	tlsFlags
 }
 
 func (f originFlags) addresses() ([]string, error) {
@@ -56,7 +57,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := client.Status(ctx, origins)
+	response, err := client.Status(ctx, origins, c.dialOption)
 	if err != nil {
 		return err
 	}

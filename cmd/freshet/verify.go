@@ -18,7 +18,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintln(os.Stderr, "Comparing the origin's members, and then every copy with the one that feeds it. The audit goes on if you stop waiting.")
-	response, err := client.Verify(ctx, origins)
+	response, err := client.Verify(ctx, origins, c.dialOption)
 	if err != nil {
 		return err
 	}

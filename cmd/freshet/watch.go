@@ -26,6 +26,6 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("The status page is at http://%s/\n", listener.Addr())
 	return page.New(func(ctx context.Context) (*freshetv1.StatusResponse, error) {
-		return client.Status(ctx, origins)
+		return client.Status(ctx, origins, c.dialOption)
 	}).Serve(ctx, listener)
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -22,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const (
@@ -42,9 +42,10 @@ var errWrongRelay = errors.New("give --relay the address of a relay of the regio
 // directory is what a host knows of its cluster. Tables may be added while it
 // runs; all else is fixed when it joins.
 type directory struct {
-	region string
-	folder disk.FS
-	log    *slog.Logger
+	region      string
+	credentials *trust.Credentials
+	folder      disk.FS
+	log         *slog.Logger
 	// relays is whom to ask, in order. Only join and then follow touch it.
 	relays []string
 
@@ -65,7 +66,7 @@ type cluster struct {
 
 func newDirectory(options Options, folder disk.FS) *directory {
 	d := &directory{
-		region: options.Region, folder: folder, log: options.Log, relays: strings.Split(options.Relay, ","),
+		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, relays: strings.Split(options.Relay, ","),
 		wanted: make(chan struct{}, 1), asked: make(chan struct{}), trouble: errors.New("none has answered yet"),
 	}
 	// Without the file there is only one relay to ask, which is how every host begins.
@@ -89,7 +90,7 @@ func (d *directory) addRelays(addresses ...string) {
 func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, error) {
 	for attempt := 0; ; attempt++ {
 		for i, address := range d.relays {
-			description, err := askRelay(ctx, address, d.region)
+			description, err := d.askRelay(ctx, address)
 			if err == nil {
 				d.setTrouble(nil)
 				d.adopt(description)
@@ -140,7 +141,7 @@ func (d *directory) follow(ctx context.Context) {
 func (d *directory) refresh(ctx context.Context) {
 	for i, address := range d.relays {
 		next, known := d.describe(), d.cluster.Load().description
-		told, err := askRelay(ctx, address, d.region)
+		told, err := d.askRelay(ctx, address)
 		if err != nil || told.Fingerprint != known.Fingerprint {
 			continue
 		}
@@ -219,8 +220,8 @@ func (d *directory) waiting() error {
 	return errors.New("opening its data folder")
 }
 
-func askRelay(ctx context.Context, address, region string) (*freshetv1.DescribeResponse, error) {
-	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
+	connection, err := grpc.NewClient("passthrough:///"+address, d.credentials.DialOption(), trust.Expect(trust.Relay))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
 	}
@@ -231,9 +232,9 @@ func askRelay(ctx context.Context, address, region string) (*freshetv1.DescribeR
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, err)
-	case told.Role != freshetv1.Role_ROLE_RELAY || told.Site != region:
+	case told.Role != freshetv1.Role_ROLE_RELAY || told.Site != d.region:
 		role := strings.ToLower(strings.TrimPrefix(told.Role.String(), "ROLE_"))
-		return nil, fmt.Errorf("%s is %s %q of %q, not a relay of %q: %w", address, role, told.Node, told.Site, region, errWrongRelay)
+		return nil, fmt.Errorf("%s is %s %q of %q, not a relay of %q: %w", address, role, told.Node, told.Site, d.region, errWrongRelay)
 	case told.Partitions == 0 || told.Groups == 0 || len(told.Relays) == 0 || told.Target.AsDuration() <= 0:
 		return nil, fmt.Errorf("%s describes a cluster with no partitions, groups, relays or target", address)
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/status"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // garbageBytes may gather between collections.
@@ -57,9 +58,10 @@ type Options struct {
 	Data, Listen string
 	// Advertise is where clients reach the host, if not at Listen.
 	Advertise string
-	// Name must be unique in the cluster. It defaults to the advertised address.
-	Name string
-	Log  *slog.Logger
+	// Name must be unique in the cluster. It defaults to that in the certificate, or else the advertised address.
+	Name     string
+	Security port.Security
+	Log      *slog.Logger
 }
 
 type host struct {
@@ -99,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	h := &host{options: options, folder: folder, gate: newGate()}
-	listener, err := port.Listen(options.Listen, h.serverOptions()...)
+	listener, err := port.Listen(options.Listen, options.Security, h.serverOptions()...)
 	if err != nil {
 		return err
 	}
@@ -108,6 +110,13 @@ func Run(ctx context.Context, options Options) error {
 		return errors.Join(err, listener.Close())
 	}
 	h.name = cmp.Or(options.Name, h.address)
+	if own := options.Security.Credentials; own != nil {
+		h.name = cmp.Or(options.Name, own.Name, h.address)
+		// The cluster is whichever the certificate is for: no relay of another will answer.
+		if err := own.Covers(trust.Host, options.Region, h.name); err != nil {
+			return errors.Join(fmt.Errorf("--tls: %w", err), listener.Close())
+		}
+	}
 	h.directory = newDirectory(options, folder)
 	options.Log.Info("started", "region", options.Region, "shard", options.Shard.String(), "address", h.address)
 	return h.serve(ctx)
@@ -127,7 +136,7 @@ func advertised(chosen, bound string) (string, error) {
 
 // serve keeps feeds and lookups going until the host has drained.
 func (h *host) serve(stop context.Context) error {
-	h.port.Ready = h.ready
+	h.port.Ready, h.port.Enter = h.ready, h.admit
 	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
 	freshetv1.RegisterLookupServiceServer(h.port.GRPC, h)
 

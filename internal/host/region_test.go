@@ -64,7 +64,7 @@ type region struct {
 func newRegion(t testing.TB) *region {
 	r := &region{TB: t, folder: t.TempDir(), version: 1}
 	r.configPath, r.relays = filepath.Join(r.folder, "freshet.yaml"), [2]string{r.freeAddress(), r.freeAddress()}
-	listener, err := port.Listen("127.0.0.1:0")
+	listener, err := port.Listen("127.0.0.1:0", port.Security{})
 	r.check(err)
 	r.check(os.WriteFile(r.configPath, fmt.Appendf(nil, configText, listener.Address(), r.relays[0], r.relays[1]), 0o600))
 	r.startOrigin(listener)

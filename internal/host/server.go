@@ -46,7 +46,6 @@ func newGate() *admission.Gate {
 
 func (h *host) serverOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.InTapHandle(h.admit),
 		grpc.ChainUnaryInterceptor(withBuffer),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),

@@ -5,7 +5,10 @@
 //	hello:  port.FeedByte, length (2 bytes, big-endian), JSON
 //	frame:  length (uvarint), bytes
 //
-// Between sites every byte, the hello included, waits for a turn from package
+// Under TLS the caller first knocks, in the clear, with a hello that has only its
+// site. Then comes the handshake, and all the rest is inside TLS.
+//
+// Between sites every byte, handshakes and hellos included, waits for a turn from package
 // budget. A frame is asked for only during a turn, so that rows are chosen at
 // the last moment. Inside a site there is no budget.
 package link
@@ -24,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // Share is this node's part of every budget out of its site.
@@ -51,6 +55,9 @@ type Exchange struct {
 	// Chores, if set before Run, paces the taking in of frames.
 	Chores *chore.Pacer
 
+	// Credentials, if set before Run, puts every connection under TLS.
+	Credentials *trust.Credentials
+
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
@@ -73,7 +80,7 @@ type Exchange struct {
 func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
 		Dial:      dial,
-		hello:     hello{Protocol: protocol, Shape: shape, Node: self},
+		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
 		log:       log,
 		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
 		tick:      node.Tick,

@@ -241,7 +241,7 @@ func TestAConnectionEndsWhenSilentReplacedOrMalformed(t *testing.T) {
 
 func FuzzStream(f *testing.F) {
 	var valid bytes.Buffer
-	if err := (hello{Protocol: protocol}).writeTo(&valid); err != nil {
+	if err := (hello{Protocol: Protocol}).writeTo(&valid); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(append(valid.Bytes(), 3, 'a', 'b', 'c'))

@@ -1,13 +1,17 @@
 package link
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/replica"
@@ -89,14 +93,22 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := s.dial(x.Dial, remote.Address); err != nil {
 		return err
 	}
-	if err := x.hello.writeTo(s); err != nil {
+	if x.Credentials != nil {
+		if err := x.hello.knock().writeTo(s); err != nil {
+			return err
+		}
+		if err := s.secure(tls.Client, x.Credentials); err != nil {
+			return err
+		}
+	}
+	if err := x.hello.writeTo(s.stream()); err != nil {
 		return err
 	}
-	answer, err := readHello(s)
+	answer, err := readHello(s.stream())
 	if err != nil {
 		return fmt.Errorf("no hello came back (if it refused this node, its log says why): %w", err)
 	}
-	if err := x.hello.admit(answer); err != nil {
+	if err := cmp.Or(s.vouch(answer.Node), x.hello.admit(answer)); err != nil {
 		return err
 	}
 	if found := answer.Node; found.Name != remote.Name || found.Site != remote.Site {
@@ -117,23 +129,39 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 	if err != nil {
 		return
 	}
-	refusal := x.hello.admit(caller)
 	if err := x.meterIfRemote(s, caller.Node.Site); err != nil {
-		if refusal == nil {
-			refusal = err
-		}
-		x.logRefusal(conn, caller.Node, refusal)
+		x.logRefusal(conn, caller.Node, err)
 		return // with no budget, not even a refusal may be sent
 	}
-	if x.hello.writeTo(s) != nil {
-		return
+	if caller, err = x.greet(s, caller); err == nil {
+		x.serve(s, caller.Node)
+	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
+		x.logRefusal(conn, caller.Node, err)
+		_, _ = io.CopyN(io.Discard, s, maxHello) // a reset now could overtake the answer that explains it
 	}
-	if refusal != nil {
-		x.logRefusal(conn, caller.Node, refusal)
-		_, _ = io.ReadFull(s, make([]byte, 1)) // a reset now could overtake the hello that explains it
-		return
+}
+
+// greet answers a caller's first hello. It returns the caller's true one, and why it may not stay, if so.
+func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
+	switch {
+	case x.Credentials == nil:
+		return first, cmp.Or(x.hello.writeTo(s), x.hello.admit(first))
+	case !first.Knock:
+		return first, cmp.Or(x.hello.knock().writeTo(s), errors.New("this node uses TLS and it does not; give --tls to every node, or to none"))
 	}
-	x.serve(s, caller.Node)
+	if err := s.secure(tls.Server, x.Credentials); err != nil {
+		return first, err
+	}
+	if holder := s.cipher.holder; holder.Site != first.Node.Site {
+		return first, fmt.Errorf("it knocked as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
+	}
+	if caller, err = readHello(s.stream()); err != nil {
+		return first, err
+	}
+	if err := s.vouch(caller.Node); err != nil {
+		return caller, err // an impostor learns nothing
+	}
+	return caller, cmp.Or(x.hello.writeTo(s.stream()), x.hello.admit(caller))
 }
 
 func (x *Exchange) meterIfRemote(s *socket, site string) error {

@@ -11,9 +11,9 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 )
 
-// protocol rises with every change to frames that an older node would misread.
+// Protocol rises with every change to frames that an older node would misread.
 // The hello's own layout never changes, so any two releases can say why they disagree.
-const protocol = 2
+const Protocol = 2
 
 const maxHello = 2048
 
@@ -25,6 +25,13 @@ type hello struct {
 	Protocol int
 	Shape    Shape
 	Node     replica.Identity
+	// Knock says that its sender talks only under TLS, and tells nothing but its site.
+	Knock bool `json:",omitzero"`
+}
+
+// knock comes before a handshake, since the answer to that must already be charged to some site's link.
+func (h hello) knock() hello {
+	return hello{Protocol: h.Protocol, Node: replica.Identity{Site: h.Node.Site}, Knock: true}
 }
 
 func (h hello) writeTo(w io.Writer) error {
@@ -64,6 +71,8 @@ func readHello(r io.Reader) (h hello, err error) {
 func (h hello) admit(other hello) error {
 	self, remote := h.Node, other.Node
 	switch {
+	case other.Knock:
+		return errors.New("it uses TLS and this node does not; give --tls to every node, or to none")
 	case other.Protocol != h.Protocol:
 		return fmt.Errorf("%q speaks feed protocol %d and this node speaks %d; run the same release on both", remote.Name, other.Protocol, h.Protocol)
 	case remote.Cluster != self.Cluster:
@@ -73,6 +82,8 @@ func (h hello) admit(other hello) error {
 			remote.Name, other.Shape.Partitions, other.Shape.Groups, h.Shape.Partitions, h.Shape.Groups)
 	case remote.Role < replica.Origin || remote.Role > replica.Host:
 		return fmt.Errorf("%q has the unknown role %d; run the same release on both", remote.Name, remote.Role)
+	case remote.Role != replica.Relay && self.Role != replica.Relay:
+		return fmt.Errorf("%q is a %s and this node a %s, but every feed has a relay at one end; check the addresses", remote.Name, remote.Role, self.Role)
 	case remote.Site != self.Site && (remote.Role == replica.Host || self.Role == replica.Host):
 		return fmt.Errorf("%q is in site %q and this node in %q, but hosts never talk across sites; give the host a relay of its own region", remote.Name, remote.Site, self.Site)
 	}

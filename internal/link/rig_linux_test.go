@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/trust"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
 )
@@ -37,6 +38,7 @@ func check(err error) { must(0, err) }
 // orders is what the rig tells a node, ten times a second.
 type orders struct {
 	Self    replica.Identity
+	TLS     string // the folder
 	Backlog bool
 	Peers   []Remote
 	Budgets map[string]float64
@@ -56,8 +58,9 @@ func TestMain(m *testing.M) {
 		}
 		if x == nil {
 			x = NewExchange(nil, o.Self, Shape{}, slog.New(slog.DiscardHandler))
+			x.Credentials = must(trust.Load(o.TLS))
 			(&talker{backlog: o.Backlog}).drive(x)
-			p := must(port.Listen(o.Self.Address))
+			p := must(port.Listen(o.Self.Address, port.Security{Insecure: true}))
 			go func() { check(p.Serve(context.Background())) }()
 			go func() { check(x.Run(context.Background(), p.Feeds)) }()
 		}
@@ -128,6 +131,7 @@ type trial struct {
 
 type rig struct {
 	network            network.Network
+	certs              string
 	senders, receivers []*process
 	budgets            map[network.Link][]window.Budget
 }
@@ -139,7 +143,7 @@ func (c trial) run(t *testing.T) {
 	}
 	check(err)
 	defer wan.Close()
-	r := &rig{network: wan, budgets: map[network.Link][]window.Budget{}}
+	r := &rig{network: wan, certs: t.TempDir(), budgets: map[network.Link][]window.Budget{}}
 	r.senders = r.addSite(out, c.budget, c.path, 3, true)
 	r.receivers = r.addSite(out.Reverse(), cmp.Or(c.back, c.budget), c.path, 2, c.bothWays)
 	for _, receiver := range r.receivers {
@@ -172,11 +176,14 @@ func (r *rig) addSite(link network.Link, budget float64, path network.Impairment
 	for i := range nodes {
 		machine := must(r.network.AddMachine(link.From))
 		site = append(site, &process{machine: machine, orders: orders{
-			Self:    replica.Identity{Name: fmt.Sprint(link.From, i), Site: link.From, Address: machine.Address, Role: replica.Relay},
+			Self:    replica.Identity{Cluster: "test", Name: fmt.Sprint(link.From, i), Site: link.From, Address: machine.Address, Role: replica.Relay},
 			Backlog: backlog,
 			Budgets: map[string]float64{link.To: budget},
 			Share:   Share{Senders: nodes, Fraction: 1 / float64(nodes)},
 		}})
+		if o := &site[i].orders; !*plain {
+			o.TLS = issue(r.certs, trust.Identity{Cluster: "test", Role: trust.Relay, Site: o.Self.Site, Name: o.Self.Name})
+		}
 	}
 	return site
 }

@@ -19,7 +19,10 @@ import (
 const batch = 64 << 10
 
 // seat is a node's identity across its restarts. A seat has one session at a time.
-type seat struct{ name, site, address string }
+type seat struct {
+	role                replica.Role // so that a host, which names itself, cannot unseat a relay
+	name, site, address string
+}
 
 // session moves frames between a socket and a peer.
 type session struct {
@@ -33,15 +36,16 @@ type session struct {
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
-	defer x.takeSeat(seat{remote.Name, remote.Site, remote.Address}, s)()
+	defer x.takeSeat(seat{remote.Role, remote.Name, remote.Site, remote.Address}, s)()
 
 	s.peer = x.connect(remote, func() { signal(s.wake) })
 	defer s.peer.Close()
 	x.log.Info("connected", "peer", remote.Name, "site", remote.Site)
 
+	socket.cipher.endGreeting()
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send()) })
-	socket.fail(readFrames(socket, func(frame []byte) error {
+	socket.fail(readFrames(socket.stream(), func(frame []byte) error {
 		now := clock.Now()
 		defer x.Chores.Done(now)
 		return s.peer.Receive(now, frame)
@@ -125,12 +129,13 @@ func (s *session) use(turn budget.Turn) (more bool, err error) {
 	step := max(batch/turn.Unit, 1) * turn.Unit
 	for left := turn.Bytes; left > 0; left -= step {
 		want := min(left, step)
-		for s.socket.outbox.Len() < want {
+		for s.socket.queued() < want {
 			if !s.queueFrame(turn.Rate) {
-				return false, s.socket.flush(want)
+				err := s.socket.sealAndFlush(want)
+				return s.socket.queued() > 0, err // sealing adds bytes
 			}
 		}
-		if err := s.socket.flush(want); err != nil {
+		if err := s.socket.sealAndFlush(want); err != nil {
 			return false, err
 		}
 	}
@@ -142,7 +147,7 @@ func (s *session) queueFrame(rate float64) bool {
 	if s.frame = s.peer.Next(clock.Now(), s.frame[:0], rate); len(s.frame) == 0 {
 		return false
 	}
-	outbox := &s.socket.outbox
+	outbox := s.socket.queue()
 	outbox.Write(binary.AppendUvarint(outbox.AvailableBuffer(), uint64(len(s.frame))))
 	outbox.Write(s.frame)
 	return true

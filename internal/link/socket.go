@@ -21,8 +21,8 @@ const silence = 4 * time.Second
 var errSilent = fmt.Errorf("nothing heard for %v", silence)
 
 // socket is a TCP connection whose bytes, if it leaves the site, wait for the budget.
-// One goroutine may read while another writes. Encryption belongs above it, so
-// that its records are counted too.
+// One goroutine may read while another writes. Its own Read and Write are
+// beneath TLS, so that records, handshakes and alerts are counted too.
 type socket struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc // ends every read, write and wait
@@ -32,6 +32,7 @@ type socket struct {
 	lane   *lane         // nil inside a site
 	rest   time.Duration // before the next read
 	tally  tally
+	cipher *cipher // nil without TLS
 }
 
 // tally is what the process itself can count of a connection.

@@ -2,14 +2,19 @@ package link
 
 import (
 	"flag"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/window"
 )
 
-var wire = flag.Bool("wire", false, "hold real sockets to the kernel's byte counters; needs root and about a minute")
+var (
+	wire  = flag.Bool("wire", false, "hold real sockets to the kernel's byte counters; needs root and about a minute")
+	plain = flag.Bool("plain", false, "with -wire, do without TLS")
+)
 
 // TestWire checks the budget against a qdisc's counters, and logs how much of it was used.
 // Three senders share a link to two receivers. A fault begins once a whole window is full.
@@ -36,6 +41,7 @@ func TestWire(t *testing.T) {
 		"paused sender":      {budget: 17e6, path: network.Impairment{Delay: far}, fault: pauseSender},
 		"cut":                {budget: 17e6, path: network.Impairment{Delay: far}, fault: cutAndHeal},
 		"crash loop":         {budget: 17e6, path: network.Impairment{Delay: far}, fault: crashLoop},
+		"handshakes":         {budget: 1e6, path: network.Impairment{Delay: far}, fault: shakeHands},
 		"moving leases":      {budget: 17e6, path: network.Impairment{Delay: far}, fault: moveLeases},
 		"lowered":            {budget: 67e6, path: network.Impairment{Delay: far}, fault: lowerBudget},
 	} {
@@ -84,6 +90,24 @@ func crashLoop(r *rig) {
 		r.senders[0].stop()
 		r.senders[0].start()
 		time.Sleep(life)
+	}
+}
+
+// shakeHands has each receiver open a hundred more connections to each sender, all for one seat.
+// They unseat each other, so that handshakes are all that the link has room for.
+func shakeHands(r *rig) {
+	for _, p := range r.receivers {
+		p.with(func() {
+			for i := range 100 * len(r.senders) {
+				again := p.orders.Peers[i%len(r.senders)]
+				again.Address = strings.Replace(again.Address, ":", ":"+strings.Repeat("0", 1+i/len(r.senders)), 1)
+				p.orders.Peers = append(p.orders.Peers, again)
+			}
+		})
+	}
+	time.Sleep(2 * window.Length)
+	for _, p := range r.receivers {
+		p.with(func() { p.orders.Peers = p.orders.Peers[:len(r.senders)] })
 	}
 }
 

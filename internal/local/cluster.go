@@ -4,6 +4,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // OriginSite is the name of the training site.
@@ -34,6 +36,7 @@ type Plan struct {
 	Budget         config.Rate
 	// Cuttable runs the regions' links through this process, for SetCut.
 	Cuttable bool
+	TLS      bool
 	// Settings is the configuration apart from its origin, regions and links.
 	Settings string
 }
@@ -49,6 +52,7 @@ type Cluster struct {
 	budgets map[string]config.Rate // by region
 	wires   map[string][]*wire     // by region
 	all     []*Process
+	clients map[trust.Role]*trust.Credentials
 }
 
 // Start starts every node, and returns without waiting for any to be ready.
@@ -60,7 +64,7 @@ func Start(plan Plan) (*Cluster, error) {
 		budgets:    map[string]config.Rate{},
 		wires:      map[string][]*wire{},
 	}
-	if err := errors.Join(c.layOut(), c.writeConfig()); err != nil {
+	if err := cmp.Or(c.layOut(), c.writeConfig(), c.Certify(), c.loadClients()); err != nil {
 		c.Stop()
 		return nil, err
 	}
@@ -78,7 +82,11 @@ func (c *Cluster) layOut() (failure error) {
 		address, err := FreeAddress()
 		failure = errors.Join(failure, err)
 		data := filepath.Join(c.plan.Folder, name)
-		p := c.add(name, slices.Concat([]string{role, "--name", name, "--data", data, "--listen", address}, arguments))
+		credentials := c.Credentials(trust.Role(role), name)
+		if role == "host" {
+			credentials = c.Credentials(trust.Host, region)
+		}
+		p := c.add(name, slices.Concat([]string{role, "--name", name, "--data", data, "--listen", address, "--tls", credentials}, arguments))
 		p.Address, p.Region, p.Data = address, region, data
 		return p
 	}
@@ -116,10 +124,10 @@ func (c *Cluster) AddOrigin() (*Process, error) {
 	}
 	name := fmt.Sprintf("origin-%d", len(c.Origins)+1)
 	data := filepath.Join(c.plan.Folder, name)
-	p := c.add(name, []string{"origin", "--name", name, "--data", data, "--config", c.ConfigPath})
+	p := c.add(name, []string{"origin", "--name", name, "--data", data, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Origin, name)})
 	p.Address, p.Data = address, data
 	c.Origins = append(c.Origins, p)
-	if err := c.writeConfig(); err != nil {
+	if err := cmp.Or(c.writeConfig(), c.Certify()); err != nil {
 		return nil, err
 	}
 	return p, p.Start()
@@ -165,7 +173,7 @@ func (c *Cluster) SetBudget(ctx context.Context, region string, budget config.Ra
 		return err
 	}
 	return c.Await(ctx, func() error {
-		status, err := client.Status(ctx, Addresses(c.Origins))
+		status, err := client.Status(ctx, Addresses(c.Origins), c.As(trust.Monitor))
 		for _, link := range status.GetLinks() {
 			if inForce := config.Rate(link.BudgetBitsPerSecond); link.To == region && inForce.String() != budget.String() {
 				return fmt.Errorf("the budget to %s is still %s", region, inForce)
@@ -178,7 +186,7 @@ func (c *Cluster) SetBudget(ctx context.Context, region string, budget config.Ra
 // AwaitReady waits until every host is ready, and the origin has heard so.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	return c.Await(ctx, func() error {
-		status, err := client.Status(ctx, Addresses(c.Origins))
+		status, err := client.Status(ctx, Addresses(c.Origins), c.As(trust.Monitor))
 		for _, region := range status.GetRegions() {
 			if hosts := c.plan.Shards * c.plan.Copies; int(region.HostsReady) < hosts || region.RelaysUp < region.Relays {
 				return fmt.Errorf("%s has %d of %d relays up and %d of %d hosts ready: %v",

@@ -63,7 +63,7 @@ func TestReadsAreRefusedAtTheirLimitAndLeaveRoomForOthers(t *testing.T) {
 func TestStreamsAreRefusedAtTheLimitUntilOneEnds(t *testing.T) {
 	publisher, address := startOrigin(t)
 	publisher.Close()
-	connection, err := dial(address)
+	connection, err := new(origin).dial(address)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/clock"
@@ -15,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/status"
 	"github.com/larkfeed/freshet/internal/status/report"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // newMonitor registers the operator's calls and the gauges of health with the port.
@@ -51,6 +51,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 
 // siblings holds the monitor's connections to origin nodes, by address.
 type siblings struct {
+	dial        func(address string) (*grpc.ClientConn, error)
 	mu          sync.Mutex
 	connections map[string]*grpc.ClientConn
 }
@@ -59,7 +60,7 @@ func (s *siblings) connect(node config.Node) (grpc.ClientConnInterface, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.connections[node.Address] == nil {
-		connection, err := dial(node.Address)
+		connection, err := s.dial(node.Address)
 		if err != nil {
 			return nil, err
 		}
@@ -76,11 +77,11 @@ func (s *siblings) close() {
 	}
 }
 
-func dial(address string) (*grpc.ClientConn, error) {
+func (o *origin) dial(address string) (*grpc.ClientConn, error) {
 	// gRPC's own backoff would hide a restarted node for up to two minutes.
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		o.credentials.DialOption(), trust.Expect(trust.Origin),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)))
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/status"
 	"github.com/larkfeed/freshet/internal/transport"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const (
@@ -42,8 +43,9 @@ const (
 type Options struct {
 	ConfigPath, Name, Data string
 	// Listen is the address to bind, if not the one in the configuration.
-	Listen string
-	Log    *slog.Logger
+	Listen   string
+	Security port.Security
+	Log      *slog.Logger
 }
 
 type origin struct {
@@ -52,14 +54,15 @@ type origin struct {
 	freshetv1.UnimplementedMembershipServiceServer
 	freshetv1.UnimplementedTableServiceServer
 
-	self     replica.Identity
-	shape    batch.Shape
-	log      *slog.Logger
-	watcher  *config.Watcher
-	replica  *replica.Node
-	exchange *link.Exchange
-	ledgers  []*ledger.Ledger
-	groups   groups
+	self        replica.Identity
+	shape       batch.Shape
+	log         *slog.Logger
+	watcher     *config.Watcher
+	credentials *trust.Credentials
+	replica     *replica.Node
+	exchange    *link.Exchange
+	ledgers     []*ledger.Ledger
+	groups      groups
 	// leaders passes on the calls of clients that do not find leaders themselves.
 	leaders *leader.Finder
 	intake  *intake
@@ -78,6 +81,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
+	credentials := options.Security.Credentials
+	if err := credentials.Allow(trust.Identity{Cluster: cluster.Cluster, Role: trust.Origin, Site: cluster.Origin.Site, Name: self.Name}); err != nil {
+		return err
+	}
 	folder, err := disk.OS(options.Data)
 	if err != nil {
 		return err
@@ -89,13 +96,14 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer claim.Close()
-	o := newOrigin(watcher, self, options.Log)
+	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
-	listener, err := port.Listen(cmp.Or(options.Listen, self.Address),
-		grpc.InTapHandle(o.intake.enter), grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
+	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
+		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
 	if err != nil {
 		return err
 	}
+	listener.Enter = o.intake.enter
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -104,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	return cmp.Or(err, o.groups.close())
 }
 
-func newOrigin(watcher *config.Watcher, self config.Node, log *slog.Logger) *origin {
+func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Credentials, log *slog.Logger) *origin {
 	cluster := watcher.Current()
 	o := &origin{
 		self: replica.Identity{
@@ -112,7 +120,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, log *slog.Logger) *ori
 			Role: replica.Origin, Incarnation: rand.Uint64(),
 		},
 		shape: batch.Shape{Partitions: cluster.Partitions, Groups: cluster.Groups},
-		log:   log, watcher: watcher, intake: newIntake(),
+		log:   log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
 	o.replica = replica.New(replica.Options{
 		Self:       o.self,
@@ -126,6 +134,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, log *slog.Logger) *ori
 		Log:        log,
 	})
 	o.exchange = link.NewExchange(o.replica, o.self, link.Shape(o.shape), log)
+	o.exchange.Credentials = credentials
 	o.metrics = newMetrics(o)
 	return o
 }
@@ -137,7 +146,8 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		machines[number] = o.ledgers[number]
 	}
 	o.groups.Transport = transport.New(transport.Options{
-		Cluster: o.self.Cluster, Name: o.self.Name, Receive: o.groups.receive, Snapshot: o.groups.snapshot, Log: o.log,
+		Cluster: o.self.Cluster, Name: o.self.Name, Credentials: o.credentials,
+		Receive: o.groups.receive, Snapshot: o.groups.snapshot, Log: o.log,
 	}, listener.HTTP)
 	return o.groups.open(group.Options{
 		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log,
@@ -150,14 +160,14 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 
 func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	o.apply(o.watcher.Current())
-	o.leaders = leader.NewFinder(config.Addresses(o.watcher.Current().Origin.Nodes), dial)
+	o.leaders = leader.NewFinder(config.Addresses(o.watcher.Current().Origin.Nodes), o.dial)
 	defer o.leaders.Close()
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, o)
 	freshetv1.RegisterPublishServiceServer(listener.GRPC, o)
 	freshetv1.RegisterMembershipServiceServer(listener.GRPC, o)
 	freshetv1.RegisterTableServiceServer(listener.GRPC, o)
 	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
-	others := &siblings{connections: map[string]*grpc.ClientConn{}}
+	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
 	defer others.close()
 	monitor := o.newMonitor(listener, others)
 	listener.Ready = o.ready

@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 
 // serve runs a port that is ready whenever the flag is set.
 func serve(t *testing.T, ready *atomic.Bool) *port.Port {
-	p := must(port.Listen("127.0.0.1:0"))
+	p := must(port.Listen("127.0.0.1:0", port.Security{}))
 	p.Ready = func() error {
 		if !ready.Load() {
 			return errors.New("partition 3 is loading")

@@ -2,6 +2,7 @@ package port
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // maxUndecided bounds the connections that have yet to reach their branch.
@@ -43,27 +46,53 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	first, err := peek(conn)
-	if !keep() || err != nil {
-		return false
-	}
-	to := p.web
-	switch {
-	case first[0] == FeedByte:
-		to = p.feeds
-	case string(first[:]) == "PRI":
-		to = p.rpc
-	}
-	if to != p.feeds && conn.SetKeepAlive(true) != nil {
+	to, served, err := p.sort(ctx, conn)
+	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
 		return false
 	}
 	select {
-	case to.conns <- conn:
+	case to.conns <- served:
 		return true
 	case <-to.closed:
 	case <-ctx.Done():
 	}
 	return false
+}
+
+// sort finds a connection's branch, and returns the connection as that branch should see it.
+func (p *Port) sort(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+	const handshakeRecord = 0x16
+	switch first, err := peek(conn); {
+	case err != nil:
+		return nil, nil, err
+	case first[0] == FeedByte:
+		return p.feeds, conn, nil
+	case first[0] == handshakeRecord && p.guard.Credentials != nil:
+		return p.secure(ctx, conn)
+	case string(first[:]) == "PRI":
+		return p.rpc, conn, nil
+	}
+	return p.web, conn, nil
+}
+
+// secure answers a TLS handshake.
+func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+	config := p.guard.Credentials.Config()
+	// A health probe has no certificate, and others without one should be told what they lack.
+	config.ClientAuth = tls.VerifyClientCertIfGiven
+	// Whoever can do with HTTP/1.1 gets it, which leaves HTTP/2 to gRPC.
+	config.NextProtos = []string{"http/1.1", "h2"}
+	secured := tls.Server(conn, config)
+	if _, err := trust.Handshake(ctx, secured); err != nil {
+		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+			p.guard.refused(conn.RemoteAddr().String(), err)
+		}
+		return nil, nil, err
+	}
+	if secured.ConnectionState().NegotiatedProtocol == "h2" {
+		return p.rpc, secured, nil
+	}
+	return p.web, secured, nil
 }
 
 // peek waits for a connection's first bytes and leaves them in the kernel, so

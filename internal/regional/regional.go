@@ -64,7 +64,7 @@ func Open(options Options) (*Node, error) {
 	}
 	shape := link.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
-	n.Exchange.Chores = options.Chores
+	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil

@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/status"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // garbageBytes may gather between collections.
@@ -34,8 +35,9 @@ const garbageBytes = 16 << 20
 type Options struct {
 	ConfigPath, Name, Data string
 	// Listen is the address to bind, if not the one in the configuration.
-	Listen string
-	Log    *slog.Logger
+	Listen   string
+	Security port.Security
+	Log      *slog.Logger
 }
 
 type relay struct {
@@ -58,11 +60,15 @@ func Run(ctx context.Context, options Options) error {
 	if r.self, r.region, err = watcher.Current().Relay(options.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
+	self := trust.Identity{Cluster: watcher.Current().Cluster, Role: trust.Relay, Site: r.region.Name, Name: r.self.Name}
+	if err := options.Security.Credentials.Allow(self); err != nil {
+		return err
+	}
 	folder, err := disk.OS(options.Data)
 	if err != nil {
 		return err
 	}
-	listener, err := port.Listen(cmp.Or(options.Listen, r.self.Address))
+	listener, err := port.Listen(cmp.Or(options.Listen, r.self.Address), options.Security)
 	if err != nil {
 		return err
 	}

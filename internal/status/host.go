@@ -20,7 +20,7 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 		said := &report.Host{
 			ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count),
 			Refusal: textOf(refusal), Cause: causeOf(refusal),
-			Trouble: textOf(node.Trouble()), Audits: audits.observe(now, state.Copies),
+			Trouble: node.trouble(), Audits: audits.observe(now, state.Copies),
 		}
 		for _, peer := range state.Peers {
 			if said.CountedBy == "" || peer.Name < said.CountedBy {

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -27,6 +28,10 @@ type Node struct {
 	Exchange *link.Exchange
 	// Trouble returns what an operator should put right, or nil.
 	Trouble func() error
+}
+
+func (n Node) trouble() string {
+	return textOf(errors.Join(n.Trouble(), n.Exchange.Credentials.Trouble()))
 }
 
 // watch shows the node's state to observe, again and again until ctx ends.

@@ -19,7 +19,7 @@ type gauge struct {
 
 // observeSender describes an origin node or a relay as a sender to other sites.
 func (n Node) observeSender(now time.Duration, state replica.Status, links gauges) *report.Sender {
-	sender := &report.Sender{Name: n.Self.Name, Trouble: textOf(n.Trouble())}
+	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble()}
 	var feeds []replica.FeedStatus
 	for _, held := range state.Copies {
 		// A follower's feeds only mirror the leader's.

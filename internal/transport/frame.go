@@ -64,6 +64,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 // impatient is a connection that fails when the other end stops moving bytes.
 type impatient struct {
 	net.Conn
+	socket   io.Closer
 	patience time.Duration
 	// release stops the connection from being closed with the transport.
 	release func() bool
@@ -90,5 +91,5 @@ func (c impatient) Write(data []byte) (written int, err error) {
 
 func (c impatient) Close() error {
 	c.release()
-	return c.Conn.Close()
+	return c.socket.Close()
 }

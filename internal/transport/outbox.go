@@ -62,7 +62,7 @@ func (t *Transport) keepSending(ctx context.Context, node, address string, o *ou
 			t.options.Log.Debug("lost a connection to an origin node", "node", node, "error", err)
 		} else if r, ok := errors.AsType[refusal](err); ok && r != reported {
 			reported = r
-			t.options.Log.Error("an origin node refuses this one", "node", node, "address", address, "error", r)
+			t.options.Log.Error("cannot talk with an origin node", "node", node, "address", address, "error", r)
 		}
 		select {
 		case <-ctx.Done():

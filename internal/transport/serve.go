@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // guard lets through only origin nodes of this cluster that mean to reach this node.
@@ -19,7 +20,9 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 		query := r.URL.Query()
 		from := query.Get("from")
 		var problem string
-		switch {
+		switch impostor := t.vouch(trust.Caller(r.TLS), from); {
+		case impostor != nil:
+			problem = impostor.Error()
 		case r.Header.Get("Upgrade") != protocol:
 			problem = fmt.Sprintf("this node speaks %s: run the same release on all origin nodes", protocol)
 		case query.Get("cluster") != t.options.Cluster || query.Get("to") != t.options.Name:

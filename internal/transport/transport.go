@@ -8,6 +8,8 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +22,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const (
@@ -35,7 +38,9 @@ const (
 type Options struct {
 	// Cluster must be the same on both ends.
 	Cluster, Name string
-	Receive       func(from string, message group.Message)
+	// Credentials, unless nil, must be matched by those of an origin node of the name that it claims.
+	Credentials *trust.Credentials
+	Receive     func(from string, message group.Message)
 	// Snapshot returns what streams a group's snapshot.
 	Snapshot func(ctx context.Context, group int) (func(io.Writer) error, error)
 	Log      *slog.Logger
@@ -125,7 +130,7 @@ func (t *Transport) Fetch(node string, group int) (io.ReadCloser, error) {
 	}{reader, connection}, err
 }
 
-// refusal is a node's answer to an upgrade that it will not make.
+// refusal is why two nodes that reach each other will not talk.
 type refusal string
 
 func (r refusal) Error() string { return string(r) }
@@ -136,7 +141,11 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	if err != nil {
 		return nil, nil, err
 	}
-	connection := watch(ctx, raw, patience)
+	secured, err := t.secure(ctx, raw, node, patience)
+	if err != nil {
+		return nil, nil, errors.Join(err, raw.Close())
+	}
+	connection := watch(ctx, secured, patience)
 	query.Set("cluster", t.options.Cluster)
 	query.Set("from", t.options.Name)
 	query.Set("to", node)
@@ -155,6 +164,34 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	return connection, reader, nil
 }
 
+// secure makes sure that the node at the other end is the one that was dialled.
+func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, patience time.Duration) (net.Conn, error) {
+	if t.options.Credentials == nil {
+		return raw, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	config := t.options.Credentials.Config()
+	config.ServerName = trust.Origin.ServerName()
+	secured := tls.Client(raw, config)
+	found, err := trust.Handshake(ctx, secured)
+	if err == nil {
+		err = t.vouch(found, node)
+	}
+	if _, broken := errors.AsType[net.Error](err); err != nil && !broken && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		err = refusal(err.Error())
+	}
+	return secured, err
+}
+
+// vouch returns an error unless a certificate is that of an origin node of this site.
+func (t *Transport) vouch(holder trust.Identity, node string) error {
+	if t.options.Credentials == nil {
+		return nil
+	}
+	return holder.Covers(trust.Origin, t.options.Credentials.Site, node)
+}
+
 func awaitUpgrade(reader *bufio.Reader, request *http.Request) error {
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
@@ -170,5 +207,9 @@ func awaitUpgrade(reader *bufio.Reader, request *http.Request) error {
 
 // watch closes a connection when ctx ends or it stalls.
 func watch(ctx context.Context, connection net.Conn, patience time.Duration) net.Conn {
-	return impatient{connection, patience, context.AfterFunc(ctx, func() { connection.Close() })}
+	socket := connection
+	if secured, ok := connection.(*tls.Conn); ok {
+		socket = secured.NetConn() // closing TLS would wait to say goodbye on a connection that is stuck
+	}
+	return impatient{connection, socket, patience, context.AfterFunc(ctx, func() { socket.Close() })}
 }
