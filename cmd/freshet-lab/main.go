@@ -21,14 +21,15 @@ import (
 )
 
 type commands struct {
-	Run   runCommand      `cmd:"" help:"Run a scenario. Exits non-zero if a promise is broken or an expectation missed."`
-	List  listCommand     `cmd:"" help:"List the scenarios."`
-	Build buildCommand    `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
-	Serve serving.Command `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
-	Node  machine.Node    `cmd:"" help:"Run this machine's nodes of a scenario, and count its bytes to other sites."`
-	Drive slice.Drive     `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
-	Merge slice.Merge     `cmd:"" help:"Make the report of a run on separate machines."`
-	Flood flood.Flood     `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`
+	Run   runCommand        `cmd:"" help:"Run a scenario. Exits non-zero if a promise is broken or an expectation missed."`
+	List  listCommand       `cmd:"" help:"List the scenarios."`
+	Build buildCommand      `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
+	Serve serving.Command   `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
+	Certs machine.MakeCerts `cmd:"" help:"Make the certificates for a run on separate machines."`
+	Node  machine.Node      `cmd:"" help:"Run this machine's nodes of a scenario, and count its bytes to other sites."`
+	Drive slice.Drive       `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
+	Merge slice.Merge       `cmd:"" help:"Make the report of a run on separate machines."`
+	Flood flood.Flood       `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`
 }
 
 func main() {

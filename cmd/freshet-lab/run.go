@@ -33,6 +33,7 @@ type runCommand struct {
 	Shards      *int    `group:"System" placeholder:"2" help:"How many shards each region has."`
 	Copies      *int    `group:"System" placeholder:"2" help:"How many hosts hold each shard, in every region."`
 	Freshet     string  `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	NoTLS       bool    `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
 	RedisServer string  `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
 	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`
@@ -54,7 +55,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if c.Out == "" {
 		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
 	}
-	outcome, err := stage.Run(ctx, s, stage.Options{Freshet: c.Freshet, RedisServer: c.RedisServer, Out: c.Out, Progress: os.Stderr})
+	outcome, err := stage.Run(ctx, s, stage.Options{Freshet: c.Freshet, NoTLS: c.NoTLS, RedisServer: c.RedisServer, Out: c.Out, Progress: os.Stderr})
 	if outcome == nil {
 		return err
 	}

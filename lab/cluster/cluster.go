@@ -30,6 +30,7 @@ type Options struct {
 	Program string // the freshet binary
 	Scratch string // for the configuration and the data folders
 	Logs    string
+	NoTLS   bool
 	// Fillable reports whether a node needs a disk that can be filled.
 	Fillable func(scenario.Node) bool
 	// Died is told when a node ends unasked.
@@ -50,6 +51,8 @@ type Cluster struct {
 	// Operator is where status is asked from. Isolate a node from it too, or
 	// that node's narrow view may be taken for the cluster's.
 	Operator *network.Machine
+	Certs    Certs
+	As       Roles
 
 	options Options
 	mutex   sync.Mutex // guards the file and what follows
@@ -60,6 +63,9 @@ type Cluster struct {
 // Start starts every node, with budgets so high that they bind nothing.
 func Start(options Options) (*Cluster, error) {
 	c := &Cluster{options: options, budgets: map[network.Link]float64{}}
+	if !options.NoTLS {
+		c.Certs = Certs(filepath.Join(options.Scratch, "certs"))
+	}
 	if err := c.start(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -76,6 +82,12 @@ func (c *Cluster) start() (err error) {
 		}
 	}
 	if err := c.SetBudgets(c.options.Setting.Links(), unlimited); err != nil {
+		return err
+	}
+	if err := c.Certs.Make(context.Background(), c.options.Program, c.configPath()); err != nil {
+		return err
+	}
+	if c.As, err = c.Certs.Roles(); err != nil {
 		return err
 	}
 	config := Config{Setting: c.options.Setting, Roster: c.roster()}
@@ -105,7 +117,7 @@ func (c *Cluster) add(planned scenario.Node) error {
 	}
 	node.Process = &process.Process{
 		Machine:     machine,
-		Environment: append(Config{Setting: c.options.Setting}.Environment(planned), node.Clock.Environment()),
+		Environment: append(Config{Setting: c.options.Setting, Certs: c.Certs}.Environment(planned), node.Clock.Environment()),
 		LogPath:     filepath.Join(c.options.Logs, planned.Name+".log"),
 		Died:        func(err error) { c.options.Died(node, err) },
 	}
@@ -131,6 +143,7 @@ func (c *Cluster) Addresses(role scenario.Role, site string) []string {
 func (c *Cluster) Replace(ctx context.Context, dead *Node) error {
 	var output strings.Builder
 	command := exec.CommandContext(ctx, c.options.Program, "replace", dead.Name, "--config", c.configPath())
+	command.Env = append(command.Environ(), "FRESHET_TLS="+c.Certs.folder("operator"))
 	command.Stdout, command.Stderr = &output, &output
 	err := c.Operator.Start(command)
 	if err == nil {

@@ -72,6 +72,7 @@ type Config struct {
 	Setting scenario.Setting
 	Tables  []Table
 	Roster  Roster
+	Certs   Certs
 	// Budgets are in bits a second. A link that has none here is wide open.
 	Budgets map[network.Link]float64
 	Egress  float64

@@ -12,14 +12,19 @@ import (
 	"github.com/larkfeed/freshet/lab/network"
 )
 
-// Gauge reads one of the node's metrics that has no labels, from a machine in its site.
-func (n *Node) Gauge(ctx context.Context, from *network.Machine, name string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Machine.Address+"/metrics", nil)
+// Gauge reads one of a node's metrics that has no labels, from a machine in its site.
+func (c *Cluster) Gauge(ctx context.Context, n *Node, from *network.Machine, name string) (float64, error) {
+	scheme, config, err := c.Certs.scraping()
+	if err != nil {
+		return 0, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Machine.Address+"/metrics", nil)
 	if err != nil {
 		return 0, err
 	}
 	client := http.Client{Timeout: statusPatience, Transport: &http.Transport{
 		DisableKeepAlives: true,
+		TLSClientConfig:   config,
 		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return from.Dial(ctx, address) },
 	}}
 	response, err := client.Do(request)

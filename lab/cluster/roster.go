@@ -77,8 +77,9 @@ const crowd = 100
 
 // Environment returns the variables that a node is started with.
 func (c Config) Environment(node scenario.Node) []string {
+	variables := c.Certs.environment(node)
 	if node.Role == scenario.Host && c.Setting.Shards*c.Setting.Copies[node.Site] > crowd {
-		return []string{"GOMAXPROCS=1"}
+		variables = append(variables, "GOMAXPROCS=1")
 	}
-	return nil
+	return variables
 }

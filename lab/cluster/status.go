@@ -24,7 +24,7 @@ const (
 func (c *Cluster) Status(ctx context.Context) (*freshetv1.StatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	return client.Status(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator))
+	return client.Status(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator), c.As.Monitor)
 }
 
 // await polls the status until a test of it returns nil. If the context ends

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/lab/machine"
 )
 
 const (
@@ -36,6 +37,7 @@ type Flood struct {
 	Batch   int           `default:"4096" help:"Rows in a publish: a power of two."`
 	Start   time.Time     `placeholder:"TIME" help:"When to begin measuring, in RFC 3339 (default: once the rows are loaded)."`
 	Phase   time.Duration `default:"20s" help:"How long to measure at the peak, and then at two thirds of it."`
+	machine.TLS
 }
 
 // Figures are one flood's. Rates add up over floods, and the worst p99 bounds that of all.
@@ -51,7 +53,11 @@ type Figures struct {
 // Run prints the figures as JSON. It fails if a publish does, or if the origin
 // does not hold what it acknowledged.
 func (f *Flood) Run(ctx context.Context) error {
-	publisher, err := client.NewPublisher(ctx, f.Origins, fmt.Sprintf("lab-flood-%d", f.Number))
+	as, err := f.Certs.Roles()
+	if err != nil {
+		return err
+	}
+	publisher, err := client.NewPublisher(ctx, f.Origins, fmt.Sprintf("lab-flood-%d", f.Number), as.Trainer)
 	if err != nil {
 		return err
 	}
@@ -64,7 +70,7 @@ func (f *Flood) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	origin, err := client.DialOrigin(ctx, f.Origins)
+	origin, err := client.DialOrigin(ctx, f.Origins, as.Trainer)
 	if err != nil {
 		return err
 	}

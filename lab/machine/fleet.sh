@@ -7,6 +7,7 @@
 # The addresses are those of machines 0 to 8. Machine 0 has the origin, 1 to 4 each a region's
 # relays, 5 to 8 each a region's hosts, and 9 the traffic. START is a Unix time, at least
 # a minute ahead. Records go to FOLDER/records. freshet and freshet-lab must be on the PATH.
+# For TLS, set CERTS to the full path of a copy of what 'freshet-lab certs' made.
 set -eu
 machine=$1 scenario=$2 start=$3 folder=$4
 addresses=("${@:5}") regions=(europe asia america oceania)
@@ -26,6 +27,7 @@ for r in 0 1 2 3; do
 done >>roster
 
 plan=("$scenario" --roster roster --start-file start --out records)
+if [[ ${CERTS-} ]]; then plan+=(--certs "$CERTS"); else plan+=(--no-tls); fi
 names=('origin-*' "${regions[@]/%/-relay-*}" "${regions[@]/%/-host-*}")
 at() { sleep $((start + $1 > EPOCHSECONDS ? start + $1 - EPOCHSECONDS : 0)); }
 nodes() { freshet-lab node "${plan[@]}" --name "${names[machine]}" --freshet "$(command -v freshet)" --data data & }

@@ -23,6 +23,7 @@ type Plan struct {
 	Roster    string `required:"" placeholder:"FILE" help:"A line for each node, like 'origin-1 10.0.0.1:7400'."`
 	StartFile string `required:"" placeholder:"FILE" help:"Will give the run's start as an RFC 3339 time, once the model is loaded."`
 	Out       string `required:"" placeholder:"FOLDER" help:"Where the records go."`
+	TLS
 }
 
 // Load reads the plan's files, and makes its folder.

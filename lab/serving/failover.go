@@ -49,7 +49,7 @@ func (b *bench) measureFailover(ctx context.Context) error {
 
 // dialBothHosts returns a reader that has been seen to use both hosts, so that the fault will strike it.
 func (b *bench) dialBothHosts(ctx context.Context) (reader traffic.FreshetReader, err error) {
-	if reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site)); err != nil {
+	if reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site), b.cluster.As.Reader); err != nil {
 		return reader, err
 	}
 	answered := map[string]bool{}

@@ -37,6 +37,7 @@ type Command struct {
 	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
 	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	Rivals      []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
+	NoTLS       bool          `name:"no-tls" help:"Do without TLS, as Redis does here."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 	HostCores   int           `default:"2" help:"How many of the eight cores the host has, from 1 to 4."`
 	FirstCore   int           `default:"0" help:"The first of the eight cores to use, or -1 to confine nothing."`
@@ -124,7 +125,7 @@ func (b *bench) start(ctx context.Context) error {
 	return b.cores.others.run(func() (err error) {
 		b.cluster, err = cluster.Start(cluster.Options{
 			Setting: direct.Setting, Tables: []cluster.Table{{Name: table, Format: "fp16", Dimension: dimension}},
-			Network: b.network, Program: program, Scratch: b.scratch, Logs: b.Out,
+			Network: b.network, Program: program, Scratch: b.scratch, Logs: b.Out, NoTLS: b.NoTLS,
 			Fillable: func(scenario.Node) bool { return false },
 			Died:     func(node *cluster.Node, err error) { b.abort(fmt.Errorf("%s ended by itself: %w", node.Name, err)) },
 		})
@@ -141,13 +142,13 @@ func (b *bench) load(ctx context.Context) (err error) {
 	}
 	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving"); err != nil {
+	if b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving", b.cluster.As.Trainer); err != nil {
 		return err
 	}
 	if err := errors.Join(b.write(ctx, b.model.rows()), b.refill()); err != nil {
 		return err
 	}
-	if b.host, err = traffic.DialHost(dialling, b.node.Machine.Address); err != nil {
+	if b.host, err = traffic.DialHost(dialling, b.node.Machine.Address, b.cluster.As.Reader); err != nil {
 		return err
 	}
 	if err := errors.Join(b.awaitLevel(ctx), b.rest(ctx)); err != nil {
@@ -168,7 +169,7 @@ func (b *bench) startSpare(ctx context.Context, node *cluster.Node, on coreSet) 
 	spare.node, spare.cores.server = node, on
 	err := spare.refill()
 	if err == nil {
-		spare.host, err = traffic.DialHost(ctx, node.Machine.Address)
+		spare.host, err = traffic.DialHost(ctx, node.Machine.Address, b.cluster.As.Reader)
 	}
 	if err != nil {
 		return nil, err

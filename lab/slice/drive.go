@@ -42,6 +42,7 @@ type Drive struct {
 	Slice workload.Slice `default:"0/1" help:"Which slice of the rows to own."`
 
 	roster cluster.Roster
+	as     cluster.Roles
 	calls  stage.PublishLog
 }
 
@@ -56,6 +57,9 @@ func (d *Drive) Run(ctx context.Context) error {
 		return err
 	}
 	d.roster = roster
+	if d.as, err = d.Certs.Roles(); err != nil {
+		return err
+	}
 	log := slog.With("slice", d.Slice.String())
 	t, err := d.load(ctx, log, s.Setting, laws)
 	if err != nil {
@@ -70,7 +74,7 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err := t.Run(ctx, start, s.Length()); err != nil {
 		return err
 	}
-	origin, err := traffic.DialOrigin(ctx, d.origins())
+	origin, err := traffic.DialOrigin(ctx, d.origins(), d.as.Trainer)
 	if err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 	options := traffic.Options{
 		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Slice: d.Slice, Speed: s.Speed, ReadRate: s.ReadRate,
 		Connect: func(ctx context.Context, writer string) (traffic.Publisher, error) {
-			publisher, err := traffic.DialPublisher(ctx, d.origins(), writer)
+			publisher, err := traffic.DialPublisher(ctx, d.origins(), writer, d.as.Trainer)
 			if err == nil {
 				context.AfterFunc(ctx, func() { publisher.Close() })
 			}
@@ -129,14 +133,14 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 
 func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) error {
 	for _, member := range d.roster.Of(scenario.Host, region) {
-		host, err := traffic.DialHost(ctx, member.Address)
+		host, err := traffic.DialHost(ctx, member.Address, d.as.Reader)
 		if err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, func() { host.Close() })
 		t.AddHost(region, member.Name, host)
 	}
-	reader, err := traffic.DialReader(ctx, d.roster.Of(scenario.Relay, region).Addresses())
+	reader, err := traffic.DialReader(ctx, d.roster.Of(scenario.Relay, region).Addresses(), d.as.Reader)
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,7 @@ func startCluster(t *testing.T) machine.Plan {
 	for _, node := range c.Nodes {
 		fmt.Fprintln(&roster, node.Name, node.Machine.Address)
 	}
+	plan.Certs = c.Certs
 	plan.Roster = writeFile(t, "roster", roster.String())
 	plan.StartFile = writeFile(t, "start", time.Now().Add(3*time.Second).Format(time.RFC3339))
 	return plan

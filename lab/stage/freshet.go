@@ -23,7 +23,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	}
 	s.cluster, err = cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: cluster.Tables(options.Workload), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
-		Fillable: s.isFilled, Died: s.nodeDied,
+		Fillable: s.isFilled, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {
 		return err
@@ -31,6 +31,9 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	s.cleanups = append(s.cleanups, s.cluster.Close)
 	for _, node := range s.cluster.Nodes {
 		s.servers[node.Role] = append(s.servers[node.Role], node.Process)
+	}
+	if s.options.NoTLS {
+		s.note("TLS was switched off")
 	}
 	if s.NoBound {
 		s.note("the staleness bound was switched off: hosts answered however stale they were")
@@ -40,7 +43,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])
 	options.Connect = func(ctx context.Context, writer string) (traffic.Publisher, error) {
 		publisher, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetPublisher, error) {
-			return traffic.DialPublisher(ctx, origins, writer, from)
+			return traffic.DialPublisher(ctx, origins, writer, from, s.cluster.As.Trainer)
 		})
 		return s.calls.Watch(publisher), err
 	}
@@ -48,7 +51,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		return err
 	}
 	if s.origin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
-		return traffic.DialOrigin(ctx, origins, from)
+		return traffic.DialOrigin(ctx, origins, from, s.cluster.As.Trainer)
 	}); err != nil {
 		return err
 	}
@@ -76,7 +79,7 @@ func (s *stage) connectReaders(ctx context.Context) error {
 		}
 		from := cluster.From(s.clients[node.Site])
 		host, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetHost, error) {
-			return traffic.DialHost(ctx, node.Machine.Address, from)
+			return traffic.DialHost(ctx, node.Machine.Address, from, s.cluster.As.Reader)
 		})
 		if err != nil {
 			return err
@@ -86,7 +89,7 @@ func (s *stage) connectReaders(ctx context.Context) error {
 	for _, region := range s.RegionNames() {
 		relays, from := s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region])
 		reader, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetReader, error) {
-			return traffic.DialReader(ctx, relays, from)
+			return traffic.DialReader(ctx, relays, from, s.cluster.As.Reader)
 		})
 		if err != nil {
 			return err

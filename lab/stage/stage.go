@@ -31,6 +31,7 @@ import (
 // Options are what a run needs besides its scenario.
 type Options struct {
 	Freshet     string // the program to test; built from source if empty
+	NoTLS       bool
 	RedisServer string
 	Out         string    // a folder for the report and the servers' logs
 	Progress    io.Writer // for people

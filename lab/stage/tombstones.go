@@ -23,7 +23,7 @@ func (s *stage) watchTombstones(ctx context.Context) (report.Figures, error) {
 	for deadline := s.now() + forgetWithin; ; sleep(ctx, time.Second) {
 		var most float64
 		for _, node := range s.cluster.Nodes {
-			count, err := node.Gauge(ctx, s.clients[node.Site], "freshet_tombstones")
+			count, err := s.cluster.Gauge(ctx, node, s.clients[node.Site], "freshet_tombstones")
 			if err != nil {
 				return nil, err
 			}

@@ -1,0 +1,51 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/workload"
+)
+
+// TLS holds the flags that say whether a run on separate machines has TLS.
+type TLS struct {
+	Certs cluster.Certs `required:"" xor:"tls" placeholder:"FOLDER" help:"A copy of the folder that 'freshet-lab certs' made for the run."`
+	NoTLS bool          `required:"" xor:"tls" name:"no-tls" help:"Do without TLS."`
+}
+
+// MakeCerts is the command that makes a run's certificates, before its machines are known.
+type MakeCerts struct {
+	Scenario string        `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
+	Freshet  string        `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
+	Certs    cluster.Certs `required:"" placeholder:"FOLDER" help:"Where they go. Copy it to every machine."`
+}
+
+// Run writes a configuration with the scenario's names. No certificate has an address, so any will do.
+func (m *MakeCerts) Run(ctx context.Context) error {
+	s, err := scenario.Load(m.Scenario)
+	if err != nil {
+		return err
+	}
+	laws, err := workload.Load(s.Workload)
+	if err != nil {
+		return err
+	}
+	config := cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws)}
+	for _, node := range s.Nodes() {
+		config.Roster = append(config.Roster, cluster.Member{Node: node, Address: fmt.Sprintf("%s:7400", node.Name)})
+	}
+	scratch, err := os.MkdirTemp("", "freshet-lab-")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(scratch, "freshet.yaml")
+	if err = config.Write(path); err == nil {
+		err = m.Certs.Make(ctx, m.Freshet, path)
+	}
+	return errors.Join(err, os.RemoveAll(scratch))
+}
