@@ -5,13 +5,15 @@ import (
 	"os/exec"
 	"regexp"
 	"testing"
+
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // awaitStatus waits until what `freshet status` prints matches a pattern.
 func (c cluster) awaitStatus(pattern string) {
 	c.t.Helper()
 	c.await(func() error {
-		output, err := exec.CommandContext(c.ctx, binary, "status", "--config", c.ConfigPath).CombinedOutput()
+		output, err := exec.CommandContext(c.ctx, binary, "status", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor)).CombinedOutput()
 		if !regexp.MustCompile(pattern).Match(output) {
 			return fmt.Errorf("the status does not match %q (%v):\n%s", pattern, err, output)
 		}

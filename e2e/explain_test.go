@@ -9,11 +9,12 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 func (c cluster) origin() *client.Origin {
 	c.t.Helper()
-	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins))
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
 	c.t.Cleanup(func() { origin.Close() })
 	return origin

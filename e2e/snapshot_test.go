@@ -17,6 +17,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // model is the live rows of a cluster.
@@ -80,7 +81,7 @@ func (c cluster) mustCommand(arguments ...string) string {
 // launch starts a command, which the test must wait for.
 func (c cluster) launch(arguments ...string) *exec.Cmd {
 	c.t.Helper()
-	command := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath)...)
+	command := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Operator))...)
 	command.Stderr = c.t.Output()
 	c.must(command.Start())
 	return command

@@ -68,5 +68,5 @@ func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return client.NewPublisher(ctx, origins, c.Writer)
+	return client.NewPublisher(ctx, origins, c.Writer, c.dialOption)
 }

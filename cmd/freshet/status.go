@@ -42,7 +42,7 @@ func (f originFlags) dialOrigin(ctx context.Context) (*client.Origin, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return client.DialOrigin(ctx, origins)
+	return client.DialOrigin(ctx, origins, f.dialOption)
 }
 
 type statusCommand struct {
