@@ -51,7 +51,7 @@ func (b *bench) overload(ctx context.Context, name string, options ...grpc.DialO
 	var callers errgroup.Group
 	var answered, failed atomic.Int64
 	for range b.Flooders {
-		host, err := traffic.DialHost(ctx, b.node.Machine.Address, options...)
+		host, err := traffic.DialHost(ctx, b.node.Machine.Address, append(options, b.cluster.As.Reader)...)
 		if err != nil {
 			return err
 		}
