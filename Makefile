@@ -30,7 +30,8 @@ test: test-alerts test-safetensors test-python ## Run every test that needs no b
 	go test -tags purego ./internal/coding/... ./internal/weight
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
-	bin/promtool check config deploy/prometheus/prometheus.yaml
+	bin/promtool check config --syntax-only deploy/prometheus/prometheus.yaml
+	bin/promtool check rules deploy/prometheus/alerts.yaml
 	bin/promtool test rules deploy/prometheus/alerts_test.yaml
 	go test -tags alerts -run TestAlerts ./e2e
 

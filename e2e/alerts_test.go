@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 const deployed = "../deploy/prometheus"
@@ -38,6 +39,7 @@ func (c cluster) prometheus() prometheus {
 	write := func(name, text string) { c.must(os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600)) }
 	write("alerts.yaml", c.read(deployed+"/alerts.yaml"))
 	write("prometheus.yaml", strings.ReplaceAll(c.read(deployed+"/prometheus.yaml"), "15s", "1s"))
+	c.must(os.Symlink(c.Credentials(trust.Monitor), filepath.Join(folder, "monitor")))
 	c.must(os.Mkdir(filepath.Join(folder, "targets"), 0o700))
 	for role, nodes := range map[string][]*local.Process{"origin": c.Origins, "relay": c.Relays["europe"], "host": c.Hosts} {
 		site := cmp.Or(nodes[0].Region, local.OriginSite)

@@ -26,6 +26,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/local"
 	"github.com/larkfeed/freshet/internal/page"
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // tab is a page in a headless Chromium. It leaves pictures in out/screenshots.
@@ -138,7 +139,7 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 
 func TestBrowserIsToldWhenThePageIsOld(t *testing.T) {
 	c := start(t, smallest())
-	url, stop := servePage(t, "watch", "--config", c.ConfigPath, "--listen", "127.0.0.1:0")
+	url, stop := servePage(t, "watch", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor), "--listen", "127.0.0.1:0")
 	b := openTab(t, url)
 	b.see(`[data-region="europe"]`, `(?s)target 10 min.*bound 15 min.*1 of 1 ready`)
 	b.see("#doubt, button", "^$")

@@ -117,6 +117,21 @@ groups:
           summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk or follow their configuration."
           runbook: docs/runbook.md#freshetnodetrouble
 
+      - alert: FreshetFeedMemoryFull
+        expr: sum by (site, to) (freshet_spilled_rows) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Rows for {{ $labels.to }} have had no room in feeds.memory for an hour, so they take more of the link."
+          runbook: docs/runbook.md#freshetfeedmemoryfull
+
+      - alert: FreshetCertificateExpiring
+        expr: min by (site, certificate) (freshet_certificate_expiry_timestamp_seconds) - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate in {{ $labels.site }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#freshetcertificateexpiring
+
       - alert: FreshetRowsMended
         expr: count by (site, job) (increase(freshet_rows_mended_total[1h]) > 0 or delta(freshet_group_outvoted[1h]) > 0)
         labels: {severity: warning}

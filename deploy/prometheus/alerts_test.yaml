@@ -223,3 +223,26 @@ tests:
             exp_annotations:
               summary: "The link from training to eu carries 120% of its budget."
               runbook: docs/runbook.md#freshetbudgetexceeded
+
+  - name: rows stay spilled, but not those of a catch-up; a certificate nears its end
+    interval: 1m
+    input_series:
+      - {series: 'freshet_spilled_rows{site="training", to="eu"}', values: 500x70}
+      - {series: 'freshet_spilled_rows{site="training", to="us"}', values: 500x40 0x30}
+      - {series: 'freshet_certificate_expiry_timestamp_seconds{site="eu", certificate="node"}', values: 1213200x130}
+    alert_rule_test:
+      - alertname: FreshetFeedMemoryFull
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training, to: eu}
+            exp_annotations:
+              summary: "Rows for eu have had no room in feeds.memory for an hour, so they take more of the link."
+              runbook: docs/runbook.md#freshetfeedmemoryfull
+      - {alertname: FreshetCertificateExpiring, eval_time: 59m}
+      - alertname: FreshetCertificateExpiring
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, certificate: node}
+            exp_annotations:
+              summary: "A certificate in eu expires in 13d 23h 0m 0s."
+              runbook: docs/runbook.md#freshetcertificateexpiring

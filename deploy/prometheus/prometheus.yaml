@@ -12,7 +12,14 @@ rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: freshet-origin
     file_sd_configs: [{files: [targets/origin*.yaml]}]
+    scheme: https
+    # monitor/ is the folder of that name from `freshet certs`.
+    tls_config: &monitor {ca_file: monitor/ca.crt, cert_file: monitor/tls.crt, key_file: monitor/tls.key, server_name: node.freshet}
   - job_name: freshet-relay
     file_sd_configs: [{files: [targets/relay*.yaml]}]
+    scheme: https
+    tls_config: *monitor
   - job_name: freshet-host
     file_sd_configs: [{files: [targets/host*.yaml]}]
+    scheme: https
+    tls_config: *monitor
