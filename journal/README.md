@@ -12,6 +12,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
+- [The status page runs beside the cluster](the-status-page.md)
+- [Alerts that a region can raise alone](alerts.md)
 
 **The origin**
 

@@ -16,7 +16,7 @@ when a link is already full.
   2,000 hosts within 4 bytes of the one for 2.
 
 **What it costs.** The origin cannot list hosts; a relay's `Describe` can. A region that is
-cut off shows only as silent, with its backlog.
+cut off shows only as silent, with its backlog and its last report's age plus the time since.
 
 **Details that were not obvious.**
 
