@@ -22,9 +22,9 @@ type Memory struct {
 const (
 	leastDefault = 8 << 30
 
-	// entryBytes is the most that a waiting row takes in one feed, with the collector's
-	// tenth. A follower is charged for a place in a queue too, since it may come to lead.
-	entryBytes                  = (int64(unsafe.Sizeof(lack{})) + importanceBytes + mapBytes + queueBytes) * 11 / 10
+	// rowBytes is what a waiting row takes in one feed. A follower is charged
+	// for a place in a queue too, since it may come to lead.
+	rowBytes                    = int64(unsafe.Sizeof(lack{})) + importanceBytes + queueBytes
 	importanceBytes, queueBytes = 4, 48
 	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
 	mapBytes = 28
@@ -62,20 +62,28 @@ func (a *account) set(used, rows int64) {
 	a.rows = rows
 }
 
+// entryBytes is the most that a waiting row takes, with the collector's tenth.
+func (f *Feed) entryBytes() int64 {
+	if f.backlog.roll != nil {
+		return rowBytes * 11 / 10
+	}
+	return (rowBytes + mapBytes) * 11 / 10
+}
+
 // hasRoom reports whether a feed may hold so many entries. They may take no more
 // than the partition's part of what is still free. So a region that is cut off stops
 // short of the limit, and leaves room for the shorter backlogs of the others. Switches
 // share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
 func (f *Feed) hasRoom(entries int) bool {
 	a := &f.partition.account
-	return int64(entries)*entryBytes*a.memory.partitions.Load() <= a.free()
+	return int64(entries)*f.entryBytes()*a.memory.partitions.Load() <= a.free()
 }
 
 // reserve charges for the room that a ticket needs.
 func (f *Feed) reserve(ticket priority.Ticket) {
 	if ticket >= f.reserved {
 		end := f.backlog.tickets.end()
-		f.partition.account.charge(int64(end-f.reserved) * entryBytes)
+		f.partition.account.charge(int64(end-f.reserved) * f.entryBytes())
 		f.reserved = end
 	}
 }
@@ -85,7 +93,7 @@ func (p *Partition) Settle() {
 	used := p.bases.shrink()
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()
-		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
+		used += int64(f.reserved)*f.entryBytes() + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
 	}
 	_, _, rows := p.Rows.Size()
 	p.account.set(used, rows)
