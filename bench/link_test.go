@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/route"
 	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/trust"
 	"github.com/larkfeed/freshet/internal/weight"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
@@ -32,7 +33,7 @@ const (
 
 var outward = network.Link{From: "training", To: "region"}
 
-// BenchmarkLink offers one 10 Gbit/s link more coded rows than it can take. A link
+// BenchmarkLink offers one 10 Gbit/s link more coded rows than it can take, under TLS. A link
 // has a connection for each pair of an origin node and a relay. Only the two ends
 // run, in this process: one machine cannot also publish such a load through Raft.
 func BenchmarkLink(b *testing.B) {
@@ -52,7 +53,7 @@ func fillLink(b *testing.B, table row.Table, origins, relays int) {
 	}
 	must(b, err)
 	defer wan.Close()
-	r := &linkRig{b: b, wan: wan, table: table, values: newValues(table)}
+	r := &linkRig{b: b, wan: wan, table: table, values: newValues(table), certificates: b.TempDir()}
 	ctx, stop := context.WithCancel(b.Context())
 	defer r.stop(stop)
 	r.start(ctx, origins, relays)
@@ -66,6 +67,8 @@ type linkRig struct {
 	values values
 	nodes  []*replica.Node
 	tasks  sync.WaitGroup
+	// certificates is the authority's folder.
+	certificates string
 	// By partition: its two ends, and how many writes it has had.
 	from, to [linkPartitions]*replica.Node
 	written  [linkPartitions]atomic.Int64
@@ -110,12 +113,23 @@ func (r *linkRig) add(ctx context.Context, self replica.Identity, senders int) (
 	}
 	node := replica.New(options)
 	exchange := link.NewExchange(node, self, link.Shape{}, slog.New(slog.DiscardHandler))
-	exchange.Dial = machine.Dial
+	exchange.Dial, exchange.Credentials = machine.Dial, r.credentials(self)
 	exchange.SetBudgets(map[string]float64{far: linkBudget}, 0)
 	exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
 	r.nodes = append(r.nodes, node)
 	r.tasks.Go(func() { _ = exchange.Run(ctx, listener) }) // if it fails, no rows arrive
 	return node, exchange, link.Remote{Name: self.Name, Site: self.Site, Address: machine.Address}
+}
+
+func (r *linkRig) credentials(self replica.Identity) *trust.Credentials {
+	holder := trust.Identity{Cluster: "bench", Role: trust.Role(self.Role.String()), Site: self.Site, Name: self.Name}
+	authority, err := trust.OpenAuthority(r.certificates, holder.Cluster)
+	must(r.b, err)
+	_, err = authority.Issue(holder, 0, time.Hour)
+	must(r.b, err)
+	credentials, err := trust.Load(trust.Folder(r.certificates, holder))
+	must(r.b, err)
+	return credentials
 }
 
 func (r *linkRig) stop(cancel func()) {
