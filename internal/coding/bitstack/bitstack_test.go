@@ -28,14 +28,15 @@ func push(t *rapid.T, w *Writer) func(*Reader) bool {
 		return func(r *Reader) bool { return r.PopNumber() == value }
 	}
 	words := rapid.SliceOf(rapid.Uint32()).Draw(t, "words")
+	widest := rapid.SampledFrom([]uint32{MaxWidth / 4, MaxMaskWidth}).Draw(t, "widest")
 	var masks, rest []uint32
 	for _, word := range words {
-		mask := uint32(1)<<rapid.UintMax(MaxMaskWidth).Draw(t, "mask") - 1
+		mask := uint32(1)<<rapid.Uint32Max(widest).Draw(t, "mask") - 1
 		masks, rest = append(masks, mask), append(rest, word&^mask)
 	}
-	w.PushMasked(words, masks)
+	w.PushMasked(words, masks, widest)
 	return func(r *Reader) bool {
-		r.PopMasked(rest, masks)
+		r.PopMasked(rest, masks, widest)
 		return slices.Equal(rest, words)
 	}
 }

@@ -4,30 +4,44 @@ package bitstack
 
 import "github.com/klauspost/cpuid/v2"
 
-// fast says whether to use assembly, which takes words two at a time.
-var fast = cpuid.CPU.Supports(cpuid.BMI2, cpuid.POPCNT)
+// fast says whether to use assembly.
+var fast = cpuid.CPU.Supports(cpuid.BMI2, cpuid.POPCNT, cpuid.AVX)
 
 // pushMaskedFast pushes the first words, for which there must be room, and says how many.
-func (w *Writer) pushMaskedFast(words, masks []uint32) (done int) {
-	if done = len(words) &^ 1; done == 0 || !fast {
+func (w *Writer) pushMaskedFast(words, masks []uint32, widest uint32) (done int) {
+	switch done = len(words) &^ (round - 1); {
+	case done == 0 || !fast:
 		return 0
+	case widest <= MaxWidth/4:
+		w.height = extractFours(&w.bytes[0], w.height, &words[0], &masks[0], done)
+	default:
+		w.height = extractTwos(&w.bytes[0], w.height, &words[0], &masks[0], done)
 	}
-	w.height = extract(&w.bytes[0], w.height, &words[0], &masks[0], done)
 	return done
 }
 
-// popMaskedFast pops the last of an even number of words, and says how many
+// popMaskedFast pops the last of some whole rounds of words, and says how many
 // are left. It stops short of the bottom of the stack.
-func (r *Reader) popMaskedFast(words, masks []uint32) (left int) {
-	if len(words) == 0 || r.Height < 64 || !fast {
+func (r *Reader) popMaskedFast(words, masks []uint32, widest uint32) (left int) {
+	switch {
+	case len(words) == 0 || r.Height < 64 || !fast:
 		return len(words)
+	case widest <= MaxWidth/4:
+		r.Height, left = depositFours(&r.Bytes[0], r.Height, &words[0], &masks[0], len(words))
+	default:
+		r.Height, left = depositTwos(&r.Bytes[0], r.Height, &words[0], &masks[0], len(words))
 	}
-	r.Height, left = deposit(&r.Bytes[0], r.Height, &words[0], &masks[0], len(words))
 	return left
 }
 
 //go:noescape
-func extract(stack *byte, height uint, words, masks *uint32, count int) (newHeight uint)
+func extractTwos(stack *byte, height uint, words, masks *uint32, count int) (newHeight uint)
 
 //go:noescape
-func deposit(stack *byte, height int, words, masks *uint32, count int) (newHeight, left int)
+func extractFours(stack *byte, height uint, words, masks *uint32, count int) (newHeight uint)
+
+//go:noescape
+func depositTwos(stack *byte, height int, words, masks *uint32, count int) (newHeight, left int)
+
+//go:noescape
+func depositFours(stack *byte, height int, words, masks *uint32, count int) (newHeight, left int)

@@ -4,5 +4,5 @@ package bitstack
 
 // Without assembly, plain Go does all of the work.
 
-func (w *Writer) pushMaskedFast(_, _ []uint32) (done int)    { return 0 }
-func (r *Reader) popMaskedFast(words, _ []uint32) (left int) { return len(words) }
+func (w *Writer) pushMaskedFast(_, _ []uint32, _ uint32) (done int)    { return 0 }
+func (r *Reader) popMaskedFast(words, _ []uint32, _ uint32) (left int) { return len(words) }

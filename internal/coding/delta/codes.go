@@ -99,7 +99,7 @@ func (c *codes) split(s scale, w *words, p *parts) {
 
 func (c *codes) pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer) {
 	if shift, _ := s.cells(); shift > 0 {
-		stack.PushMasked(w.values, p.masks)
+		stack.PushMasked(w.values, p.masks, shift)
 	}
 }
 
@@ -118,7 +118,7 @@ func (c *codes) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 		w.values[i], p.masks[i] = cell<<shift, 1<<shift-1
 	}
 	if shift > 0 {
-		stack.PopMasked(w.values, p.masks)
+		stack.PopMasked(w.values, p.masks, shift)
 	}
 }
 

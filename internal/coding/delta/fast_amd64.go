@@ -2,7 +2,11 @@
 
 package delta
 
-import "github.com/klauspost/cpuid/v2"
+import (
+	"unsafe"
+
+	"github.com/klauspost/cpuid/v2"
+)
 
 // Each function here does the start of the loop that calls it, eight weights
 // at a time, and says how far it got.
@@ -50,6 +54,14 @@ func narrowFast(packed []byte, words []uint32) (done int) {
 		narrowHalves(&packed[:2*done][0], &words[0], done)
 	}
 	return done
+}
+
+// This processor is little-endian, so fp32 words are their packed bytes.
+func loadFast(words []uint32, packed []byte) (done int)  { return copy(bytesOf(words), packed) / 4 }
+func storeFast(packed []byte, words []uint32) (done int) { return copy(packed, bytesOf(words)) / 4 }
+
+func bytesOf(words []uint32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 4*len(words))
 }
 
 //go:noescape

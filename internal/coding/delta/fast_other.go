@@ -8,6 +8,8 @@ func (r ruler) splitFast(*words, *parts) int    { return 0 }
 func (r ruler) contextsFast(*words, *parts) int { return 0 }
 func (r ruler) joinFast(*words, *parts) int     { return 0 }
 func widenFast([]uint32, []byte) int            { return 0 }
+func loadFast([]uint32, []byte) int             { return 0 }
+func storeFast([]byte, []uint32) int            { return 0 }
 func narrowFast([]byte, []uint32) int           { return 0 }
 
 func regridFast([]uint32, int64, int64) int             { return 0 }

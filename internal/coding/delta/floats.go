@@ -66,7 +66,7 @@ func (r ruler) first(cell int32) (word, open uint32) {
 func (r ruler) setOpen(p *parts, i int, open uint32) {
 	p.masks[i] = 1<<(min(open, r.mantissaBits)&31) - 1
 	if open > r.mantissaBits {
-		p.nearZero[i/8] |= 1 << (i % 8)
+		p.nearZero[i/64] |= 1 << (i % 64)
 	}
 }
 
@@ -85,12 +85,12 @@ func (f *floats) pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer
 	r := f.ruler(s)
 	for at := len(p.nearZero) - 1; at >= 0; at-- {
 		for set := p.nearZero[at]; set != 0; {
-			i := bits.Len8(set) - 1
+			i := bits.Len64(set) - 1
 			set ^= 1 << i
-			f.pushExponent(stack, r, w.values[8*at+i])
+			f.pushExponent(stack, r, w.values[64*at+i])
 		}
 	}
-	stack.PushMasked(w.values, p.masks)
+	stack.PushMasked(w.values, p.masks, f.mantissaBits)
 }
 
 // contexts also leaves each base's cell in w.values, for join.
@@ -110,10 +110,10 @@ func (f *floats) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 		w.values[i] = word
 		r.setOpen(p, i, open)
 	}
-	stack.PopMasked(w.values, p.masks)
+	stack.PopMasked(w.values, p.masks, f.mantissaBits)
 	for at, set := range p.nearZero {
 		for ; set != 0; set &= set - 1 {
-			word := &w.values[8*at+bits.TrailingZeros8(set)]
+			word := &w.values[64*at+bits.TrailingZeros64(set)]
 			*word = *word&^((1<<f.exponentBits-1)<<f.mantissaBits) | f.popExponent(stack, r)<<f.mantissaBits
 		}
 	}
@@ -173,7 +173,7 @@ func (f *floats) load(w *words, base, _ []byte) {
 
 func (f *floats) widen(words []uint32, packed []byte) {
 	if f.format == row.FP32 {
-		for i := range words {
+		for i := loadFast(words, packed); i < len(words); i++ {
 			words[i] = binary.LittleEndian.Uint32(packed[4*i:])
 		}
 		return
@@ -185,8 +185,8 @@ func (f *floats) widen(words []uint32, packed []byte) {
 
 func (f *floats) narrow(packed []byte, words []uint32) {
 	if f.format == row.FP32 {
-		for i, word := range words {
-			binary.LittleEndian.PutUint32(packed[4*i:], word)
+		for i := storeFast(packed, words); i < len(words); i++ {
+			binary.LittleEndian.PutUint32(packed[4*i:], words[i])
 		}
 		return
 	}

@@ -53,12 +53,12 @@ type parts struct {
 	contexts []uint32
 	steps    []int32
 	masks    []uint32 // of the bits that make up the offset
-	nearZero []uint8  // a bit for each weight, set if its new cell holds several exponents
+	nearZero []uint64 // a bit for each weight, set if its new cell holds several exponents
 }
 
 func (p *parts) resize(count int) {
 	p.contexts, p.steps, p.masks = resize(p.contexts, count), resize(p.steps, count), resize(p.masks, count)
-	p.nearZero = resize(p.nearZero, (count+7)/8)
+	p.nearZero = resize(p.nearZero, (count+63)/64)
 }
 
 func resize[T any](slice []T, count int) []T { return slices.Grow(slice[:0], count)[:count] }
