@@ -3,12 +3,18 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/trust"
 )
 
 func start(t *testing.T, cluster, name string) (*Transport, string) {
@@ -64,4 +70,35 @@ func FuzzFrame(f *testing.F) {
 			t.Error("a flipped bit passed")
 		}
 	})
+}
+
+func TestANodeTakesNoOtherForTheOneThatItDialled(t *testing.T) {
+	root := t.TempDir()
+	credentials := func(role trust.Role, name string) *trust.Credentials {
+		holder := trust.Identity{Cluster: "one", Role: role, Site: "training", Name: name}
+		authority, err := trust.OpenAuthority(root, "one")
+		if err == nil {
+			_, err = authority.Issue(holder, 0, time.Hour)
+		}
+		loaded, failure := trust.Load(trust.Folder(root, holder))
+		if err := errors.Join(err, failure); err != nil {
+			t.Fatal(err)
+		}
+		return loaded
+	}
+	for refusal, held := range map[string]*trust.Credentials{
+		"404 Not Found":                     credentials(trust.Origin, "a"),
+		`is not one for origin "a"`:         credentials(trust.Origin, "c"),
+		"where origin.freshet was expected": credentials(trust.Relay, "a"),
+	} {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		server.TLS = held.Config()
+		server.StartTLS()
+		defer server.Close()
+		asker := New(Options{Name: "b", Credentials: credentials(trust.Origin, "b"), Log: slog.New(slog.DiscardHandler)}, http.NewServeMux())
+		defer asker.Close()
+		if _, _, err := asker.dial(t.Context(), "a", server.Listener.Addr().String(), snapshotPath, url.Values{}, time.Minute); !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("got %v, want %s", err, refusal)
+		}
+	}
 }
