@@ -99,6 +99,28 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 	}
 }
 
+func TestWithoutRefillsRelaysTakeNoRowsFromHosts(t *testing.T) {
+	plan := smallest()
+	plan.Settings += "\nfeeds: {refill: off}"
+	c := start(t, plan)
+	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
+	c.publishBulk(trainer)
+	witness, crossed := newRanker(nil, trainer), c.crossed()
+	c.awaitAnswers(witness, c.Hosts[0])
+	for _, relay := range relays {
+		c.must(errors.Join(relay.Stop(), os.RemoveAll(relay.Data)))
+	}
+	c.must(errors.Join(relays[0].Start(), relays[1].Start()))
+	c.awaitReadyz(relays[0])
+	c.awaitReadyz(relays[1])
+	c.must(trainer.step(c.ctx))
+	c.awaitAnswers(witness, c.Hosts[0])
+	c.awaitEqual(trainer)
+	if again := c.crossed() - crossed; again < bulkBytes*3/4 {
+		t.Errorf("only %.0f bytes crossed, so the rest came from the host", again)
+	}
+}
+
 // publishBulk changes every bulk row, and waits for the hosts to have them.
 func (c cluster) publishBulk(t *trainer) {
 	batch := client.Batch{Table: "items"}

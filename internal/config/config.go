@@ -38,6 +38,7 @@ type Feeds struct {
 	Delta      bool  // code rows against the value that the receiver holds
 	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
+	NoRefill   bool // relays take no rows from hosts
 }
 
 // Table is a table of embedding rows or, with Dimension zero, of dense layers.

@@ -89,12 +89,13 @@ func parseStaleness(f field) Staleness {
 }
 
 func parseFeeds(f field) Feeds {
-	fields := f.section("policy", "coding", "memory", "audit_every")
+	fields := f.section("policy", "coding", "memory", "audit_every", "refill")
 	return Feeds{
 		Policy:     optional(fields["policy"], priority.Priority, priority.ParsePolicy),
 		Delta:      optional(fields["coding"], true, either("delta", "raw")),
 		Memory:     optional(fields["memory"], 0, parseSize),
 		AuditEvery: optional(fields["audit_every"], defaultAuditEvery, parseDuration),
+		NoRefill:   optional(fields["refill"], false, either("off", "on")),
 	}
 }
 

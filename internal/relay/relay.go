@@ -122,6 +122,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			Bound:      cluster.Staleness.Bound,
 			Policy:     cluster.Feeds.Policy,
 			Delta:      cluster.Feeds.Delta,
+			NoRefill:   cluster.Feeds.NoRefill,
 			FeedMemory: cluster.Feeds.Memory,
 			Relays:     holders,
 			Route: func(p partition.ID, view route.View) route.Choice {

@@ -66,6 +66,8 @@ type Options struct {
 	Regions []string
 	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
 	Relays func(partition.ID) []string
+	// NoRefill, on a relay, has it believe no host, at the price of fetching lost rows from afar.
+	NoRefill bool
 	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
 	Route func(partition.ID, route.View) route.Choice
 

@@ -86,7 +86,7 @@ func (c *Copy) refill(now time.Duration) {
 			best = max(best, in.receiver.SenderFrontier)
 		}
 	}
-	if c.restored {
+	if c.restored || c.options.NoRefill {
 		return
 	}
 	if ahead := first(c.outbound, func(out *outbound) bool { return out.peer.remote.Role == Host && out.claimed > best }); ahead != nil {
