@@ -17,7 +17,11 @@ func ExampleEncode() {
 
 func ExamplePublisher() {
 	ctx := context.Background()
-	publisher, err := client.NewPublisher(ctx, []string{"10.0.0.1:7400", "10.0.0.2:7400"}, "trainer-0")
+	asTrainer, err := client.TLS("certs/trainer")
+	if err != nil {
+		log.Fatal(err)
+	}
+	publisher, err := client.NewPublisher(ctx, []string{"10.0.0.1:7400", "10.0.0.2:7400"}, "trainer-0", asTrainer)
 	if err != nil {
 		log.Fatal(err)
 	}

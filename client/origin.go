@@ -128,7 +128,7 @@ func (o *Origin) describeOne(ctx context.Context, address string) (*freshetv1.De
 	defer connection.Close()
 	for {
 		answer, err := describe(ctx, connection)
-		if !leader.Passing(err) {
+		if !leader.Passing(err) || trust.Distrusted(err) {
 			return answer, err
 		}
 		select {

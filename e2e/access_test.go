@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +25,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/link"
 	"github.com/larkfeed/freshet/internal/local"
@@ -110,6 +113,25 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	}
 	if c.metric(host, "freshet_refused_calls_total") == 0 {
 		t.Error("no refusal was counted")
+	}
+}
+
+// A client that waited instead would end with the test's patience, and the context's error.
+func TestAClientWithTheWrongCredentialsIsToldWithoutWaiting(t *testing.T) {
+	c := start(t, smallest())
+	other := t.TempDir()
+	c.must(exec.Command(binary, "certs", "--config", c.ConfigPath, "--out", other).Run())
+	for folder, want := range map[string]string{
+		c.Credentials(trust.Reader):     "the certificate for e2e/reader may not call",
+		c.Credentials(trust.Monitor):    "the certificate for e2e/monitor may not call",
+		"":                              "this node uses TLS",
+		filepath.Join(other, "trainer"): "from the same `freshet certs` folder",
+	} {
+		as, err := client.TLS(folder)
+		c.must(err)
+		if _, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), "thief", as); c.ctx.Err() != nil || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q opened a writer: got %v, want %q", folder, err, want)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type Finder struct {
 	mu     sync.Mutex
 	nodes  map[string]*claims // by address; nil while a node is out of reach
 	reigns map[int]*reign     // by group
+	// lost is why a watch last ended.
+	lost error
 }
 
 // claims is a node's last word on one connection.
@@ -80,9 +83,14 @@ func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, f
 func (f *Finder) do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
 	for {
 		reign := f.current(group)
-		err := errNoLeader
+		var err error
 		var pause <-chan time.Time
-		if reign.client != nil {
+		if reign.client == nil {
+			if err = f.whyNoLeader(); status.Code(err) == codes.PermissionDenied {
+				return err
+			}
+			pause = time.After(redialPause)
+		} else {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(reign.ctx, cancel)
 			err = call(attempt, reign.client)
@@ -112,6 +120,18 @@ func Passing(err error) bool {
 		return true
 	}
 	return false
+}
+
+// whyNoLeader tells a group without a leader from a caller that no node will talk to.
+func (f *Finder) whyNoLeader() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, node := range f.nodes {
+		if node != nil {
+			return errNoLeader
+		}
+	}
+	return cmp.Or(f.lost, errNoLeader)
 }
 
 func (f *Finder) current(group int) *reign {
@@ -153,8 +173,8 @@ func (f *Finder) watchAll(addresses []string) {
 	}
 }
 
-// watch follows one node for as long as one connection lasts. Why it ended is
-// of no use: the node then claims nothing, and callers wait for one that does.
+// watch follows one node for as long as one connection lasts. The node then
+// claims nothing, and callers wait for one that does.
 func (f *Finder) watch(address string) {
 	connection, err := f.dial(address)
 	if err != nil {
@@ -176,6 +196,9 @@ func (f *Finder) watch(address string) {
 			f.record(address, &claims{connection, news.Terms}, news.Origins)
 		}
 	}
+	f.mu.Lock()
+	f.lost = err
+	f.mu.Unlock()
 }
 
 func (f *Finder) record(address string, node *claims, origins []string) {

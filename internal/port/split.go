@@ -84,7 +84,7 @@ func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn
 	config.NextProtos = []string{"http/1.1", "h2"}
 	secured := tls.Server(conn, config)
 	if _, err := trust.Handshake(ctx, secured); err != nil {
-		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		if trust.Distrusted(err) {
 			p.guard.refused(conn.RemoteAddr().String(), err)
 		}
 		return nil, nil, err

@@ -7,6 +7,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -175,13 +176,13 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, patie
 	config.ServerName = trust.Origin.ServerName()
 	secured := tls.Client(raw, config)
 	found, err := trust.Handshake(ctx, secured)
-	if err == nil {
-		err = t.vouch(found, node)
+	if err != nil && !trust.Distrusted(err) {
+		return nil, err
 	}
-	if _, broken := errors.AsType[net.Error](err); err != nil && !broken && !errors.Is(err, io.EOF) && ctx.Err() == nil {
-		err = refusal(err.Error())
+	if err := cmp.Or(err, t.vouch(found, node)); err != nil {
+		return nil, refusal(err.Error())
 	}
-	return secured, err
+	return secured, nil
 }
 
 // vouch returns an error unless a certificate is that of an origin node of this site.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -36,10 +37,13 @@ func (c *Credentials) verifyCluster(state tls.ConnectionState) error {
 		return nil // which ClientAuth has allowed
 	}
 	other, err := identityOf(state.PeerCertificates[0])
-	if err == nil && other.Cluster != c.Cluster {
-		err = fmt.Errorf("its certificate is for cluster %q, and ours for %q: check the address, and the folder given to --tls", other.Cluster, c.Cluster)
+	if err != nil {
+		return fmt.Errorf(distrust+"%w", err)
 	}
-	return err
+	if other.Cluster != c.Cluster {
+		return fmt.Errorf(distrust+"its certificate is for cluster %q, and ours for %q: check the address, and the folder given to --tls", other.Cluster, c.Cluster)
+	}
+	return nil
 }
 
 // Handshake runs a connection's handshake, and returns who is at the other end.
@@ -51,23 +55,29 @@ func Handshake(ctx context.Context, conn *tls.Conn) (Identity, error) {
 	return Caller(&state), nil
 }
 
+// distrust begins the error of a handshake that will fail again until someone acts.
+const distrust = "not trusted: "
+
+// Distrusted reports whether an error is of that kind. gRPC passes on only its text.
+func Distrusted(err error) bool { return err != nil && strings.Contains(err.Error(), distrust) }
+
 // explain adds what to do about a handshake that failed.
 func explain(err error) error {
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
-		return errors.New("the other end does not use TLS: give --tls to both ends, or to neither")
+		return errors.New(distrust + "the other end does not use TLS: give --tls to both ends, or to neither")
 	}
-	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
-		return fmt.Errorf("%w: both ends need credentials from the same `freshet certs` folder", err)
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); !ok {
+		return err
 	}
 	if wrong, ok := errors.AsType[x509.HostnameError](err); ok {
 		if found, err := identityOf(wrong.Certificate); err == nil {
-			return fmt.Errorf("the certificate there is for %s, where %s was expected: give the address of that kind of node", found, wrong.Host)
+			return fmt.Errorf(distrust+"the certificate there is for %s, where %s was expected: give the address of that kind of node", found, wrong.Host)
 		}
 	}
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-		return fmt.Errorf("%w: check both clocks, or renew the other end's certificate with `freshet certs`", err)
+		return fmt.Errorf(distrust+"%w: check both clocks, or renew the other end's certificate with `freshet certs`", err)
 	}
-	return err
+	return fmt.Errorf(distrust+"%w: both ends need credentials from the same `freshet certs` folder", err)
 }
 
 // DialOption has a gRPC client use the credentials. It needs [Expect] beside it.
