@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import grpc
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
-from freshet.arrays import Positions, split
+from freshet.arrays import Ids, Positions, split
 from freshet.discovery import Host, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
 from freshet.rows import Rows
@@ -21,8 +21,8 @@ _random = random.SystemRandom()
 _MAX_COPIES = 4
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _SHUN_FOR = 1.0
-#: What a host takes in one request.
-_MAX_ROWS, _MAX_BYTES = 1 << 16, 64 << 20
+#: A large lookup goes in waves of this size, since a host refuses once too many answers wait for the network.
+_WAVE_ROWS, _WAVE_BYTES = 1 << 16, 16 << 20
 
 
 @dataclass
@@ -64,32 +64,40 @@ class Lookup:
         self._rows = rows
         self._routes = routes
         self._patience = patience
-        # How many times longer than a small one this lookup may take.
-        self._heft = 100 if rows.table.dense else 1 + len(rows.ids) // 4096
-        self._unanswered = len(rows.ids)
+        self._heft = 1  # how many times longer than a small one this wave may take
+        self._unanswered = 0  # of this wave
         self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
         self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
         self._unreachable: set[Host] = set()
         self._redialled = contextlib.ExitStack()
 
     def run(self, deadline: float) -> None:
-        try:
-            self._start()
-            self._wait(deadline)
-        finally:
-            for call in self._waiting:
-                call.cancel()
-            self._redialled.close()
+        step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
+        for start in range(0, len(self._rows.ids), step):
+            try:
+                self._start(start, self._rows.ids[start : start + step])
+                self._wait(deadline)
+            except TimeoutError as error:
+                self.failures.append(error)
+                return
+            finally:
+                self._end()
 
-    def _start(self) -> None:
+    def _start(self, start: int, ids: Ids) -> None:
         table, places = self._rows.table, self._routes.places
-        step = min(_MAX_ROWS, _MAX_BYTES // max(table.width, 1))
-        for place, positions in split(places[table.partitions(self._rows.ids, len(places))]):
+        self._heft, self._unanswered = 100 if table.dense else 1 + len(ids) // 4096, len(ids)
+        for place, positions in split(places[table.partitions(ids, len(places))]):
             holders = self._routes.holders[place]
             if not holders:
                 self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
-            for start in range(0, len(positions), step):
-                self._ask(positions[start : start + step], holders, ())
+            self._ask(start + positions, holders, ())
+
+    def _end(self) -> None:
+        while self._waiting:
+            self._waiting.popitem()[0].cancel()
+        self._finished = queue.SimpleQueue()
+        self._unreachable.clear()
+        self._redialled.close()
 
     def _wait(self, deadline: float) -> None:
         patience = self._patience.wait(self._heft)
@@ -99,8 +107,7 @@ class Lookup:
                 self._finish(self._finished.get(timeout=max(min(slow, deadline) - time.monotonic(), 0)))
             except queue.Empty:
                 if time.monotonic() >= deadline:
-                    self.failures.append(TimeoutError("the hosts did not answer in time"))
-                    return
+                    raise TimeoutError("the hosts did not answer in time") from None
                 for request in list(self._waiting.values()):
                     self._pass_on(request)
                 slow = time.monotonic() + patience

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from freshet import FencedError, Format, FreshetError, Publisher, Reader, decode, encode
+from freshet.local import Cluster
 from freshet.v1.lookup_pb2 import LookupResponse
 
 random = np.random.default_rng(1)
@@ -36,6 +37,14 @@ def test_a_batch_may_be_larger_than_any_request(publisher, reader, eventually):
     ids, weights = np.arange(300_000), random.standard_normal((300_000, 8), np.float32)
     publisher.publish("items", ids, weights)
     eventually(lambda: np.array_equal(reader.lookup("items", ids).weights(), weights))
+
+
+def test_a_huge_lookup_does_not_overload_a_host():
+    with (
+        Cluster([{"name": "wide", "format": "fp32", "dimension": 1024}]) as cluster,
+        Reader(cluster.relay_addresses, timeout=120) as reader,
+    ):
+        assert not reader.lookup("wide", np.arange(100_000)).found.any()
 
 
 def test_a_batch_may_be_empty(publisher, reader):
