@@ -3,10 +3,10 @@
 import time
 from dataclasses import dataclass
 
-import grpc
 import numpy as np
 from numpy.typing import NDArray
 
+from freshet.credentials import Credentials
 from freshet.errors import FreshetError
 from freshet.node import Node, describe
 from freshet.table import Table, tables_of
@@ -41,17 +41,18 @@ class Routes:
 class Discovery:
     """Not safe for concurrent use."""
 
-    def __init__(self, relays: list[str], credentials: grpc.ChannelCredentials | None) -> None:
-        self._credentials = credentials
-        self._relays = {address: Node(address, "relay", credentials) for address in relays}
+    def __init__(self, relays: list[str], credentials: Credentials) -> None:
+        self._folder, self._credentials = credentials, credentials.current()
+        self._relays = {address: Node(address, "relay", self._credentials) for address in relays}
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
-        for node in [*self._relays.values(), *(host.node for host in self._hosts.values())]:
+        for node in self._nodes():
             node.close()
 
     def refresh(self, timeout: float) -> Routes:
         """Asks every relay, since each lists only the hosts that it feeds."""
+        self._renew()
         known = len(self._relays)
         descriptions = describe(list(self._relays.values()), timeout, linger=_LINGER)
         first = descriptions[0]
@@ -72,6 +73,21 @@ class Discovery:
             if time.monotonic() - host.listed > _FORGET_AFTER:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
+
+    def _renew(self) -> None:
+        """A connection is remade with the certificate that it began with, so new files need new connections."""
+        credentials = self._folder.current()
+        if credentials is self._credentials:
+            return
+        self._credentials, old = credentials, self._nodes()
+        self._relays = {address: Node(address, "relay", credentials) for address in self._relays}
+        for address, host in self._hosts.items():
+            host.node = Node(address, "host", credentials)
+        for node in old:
+            node.close()  # The lookups that this cuts short are sent again.
+
+    def _nodes(self) -> list[Node]:
+        return [*self._relays.values(), *(host.node for host in self._hosts.values())]
 
     def _learn(self, description: DescribeResponse) -> None:
         for relay in description.relays:

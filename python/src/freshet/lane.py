@@ -99,10 +99,10 @@ class Lane:
         while True:
             with self._changed:
                 self._changed.wait_for(lambda: self._parts or self._closed)
-            leader = self._leaders.wait_for(self._group)
-            if leader is None:
-                return
             try:
+                leader = self._leaders.wait_for(self._group)
+                if leader is None:
+                    return
                 self._publish(leader)
             except grpc.RpcError as error:
                 if not passing(error):  # The oldest part was refused. The rest go on a new stream.

@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 
 import grpc
 
+from freshet.credentials import Credentials
+from freshet.errors import passing
 from freshet.node import Node, Stream
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
@@ -33,12 +35,13 @@ class _Watch:
 class Leaders:
     """Safe for concurrent use."""
 
-    def __init__(self, addresses: Iterable[str], credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(self, addresses: Iterable[str], credentials: Credentials) -> None:
         self._credentials = credentials
         self._closed = threading.Event()
         self._changed = threading.Condition()  # guards what follows
         self._watches: dict[str, _Watch] = {}
         self._watchers: dict[str, threading.Thread] = {}
+        self._refusals: dict[str, grpc.RpcError | None] = {}  # how a node turned this client away, if it did
         self._calls: dict[Stream[object], tuple[int, Node]] = {}
         with self._changed:
             self._watch_all(addresses)
@@ -59,10 +62,16 @@ class Leaders:
             return list(self._watchers)
 
     def wait_for(self, group: int) -> Node | None:
-        """Returns the group's leader once it has one, or None once closed."""
+        """Returns the group's leader once it has one, or None once closed. Raises if every node refuses to say."""
         with self._changed:
-            self._changed.wait_for(lambda: self._closed.is_set() or self._leader(group))
-            return None if self._closed.is_set() else self._leader(group)
+            while not self._closed.is_set():
+                if leader := self._leader(group):
+                    return leader
+                refusals = [refusal for refusal in self._refusals.values() if refusal is not None]
+                if len(refusals) == len(self._watchers):
+                    raise refusals[0].with_traceback(None)
+                self._changed.wait()
+        return None
 
     @contextlib.contextmanager
     def while_leading(self, group: int, node: Node, call: Stream[object]) -> Iterator[None]:
@@ -97,12 +106,15 @@ class Leaders:
 
     def _follow(self, address: str) -> None:
         while not self._closed.is_set():
-            # Why a watch ended is of no use: the node then claims nothing, and callers wait for one that does.
-            with contextlib.closing(Node(address, "origin", self._credentials)) as node:
-                with contextlib.suppress(grpc.RpcError):
+            with contextlib.closing(Node(address, "origin", self._credentials.current())) as node:
+                refusal = None
+                try:
                     self._listen(_Watch(node, node.watch_leaders()))
+                except grpc.RpcError as error:
+                    refusal = None if passing(error) else error
                 with self._changed:
                     del self._watches[address]
+                    self._refusals[address] = refusal
                     self._announce()
             self._closed.wait(_REDIAL_PAUSE)
 
@@ -113,6 +125,7 @@ class Leaders:
                 return
         for news in watch.stream:
             with self._changed:
+                self._refusals[watch.node.address] = None
                 watch.heard, terms = time.monotonic(), dict(news.terms)
                 self._watch_all(news.origins)
                 if terms != watch.terms:

@@ -14,8 +14,9 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
+from freshet.credentials import Credentials
 from freshet.errors import FreshetError
-from freshet.node import Node, NodeRole, describe, load_credentials
+from freshet.node import Node, NodeRole, describe
 
 _REGION = "region"
 #: Ports come from below the range for outgoing connections, which could take a node's port while it is down.
@@ -107,7 +108,8 @@ class Cluster:
             time.sleep(0.1)
 
     def _ready_hosts(self, process: Process, role: NodeRole) -> int:
-        with contextlib.closing(Node(process.address, role, load_credentials(self.credentials("reader")))) as node:
+        credentials = Credentials(self.credentials("reader")).current()
+        with contextlib.closing(Node(process.address, role, credentials)) as node:
             try:
                 return sum(host.ready for host in describe([node], timeout=5, linger=0)[0].hosts)
             except FreshetError:

@@ -123,7 +123,8 @@ class Lookup:
         try:
             call = node.lookup(LookupRequest(table=self._rows.table.name, ids=self._rows.ids[positions].tolist()))
         except ValueError:
-            self.failures.append(FreshetError(f"the connection to host {host.node.address} is closed"))
+            self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
+            self._unreachable.add(host)
             self._pass_on(request)
             return
         self._waiting[call] = request
@@ -153,7 +154,7 @@ class Lookup:
         except grpc.RpcError as error:
             refusal = _refusal(error)
             self.failures.append(refusal or FreshetError(f"host {host.node.address}: {explain(error)}"))
-            if not refusal and error.code() == grpc.StatusCode.UNAVAILABLE:
+            if not refusal and error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
                 self._unreachable.add(host)
             self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:

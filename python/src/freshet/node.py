@@ -1,9 +1,7 @@
 """A connection to one node, and the calls that clients make on it."""
 
-import os
 import queue
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
 import grpc
@@ -18,7 +16,6 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersResponse,
 )
 
-Folder: TypeAlias = str | os.PathLike[str]
 NodeRole: TypeAlias = Literal["origin", "relay", "host"]
 Answer_co = TypeVar("Answer_co", covariant=True)
 
@@ -37,18 +34,6 @@ class Stream(Protocol[Answer_co]):
 
     def __iter__(self) -> Iterator[Answer_co]: ...
     def cancel(self) -> bool: ...
-
-
-def load_credentials(folder: Folder | None) -> grpc.ChannelCredentials | None:
-    """Reads a folder that `freshet certs` made. As in the freshet command, the default is $FRESHET_TLS, or no TLS."""
-    folder = folder or os.environ.get("FRESHET_TLS")
-    if not folder:
-        return None
-    try:
-        authority, key, certificate = (Path(folder, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
-    except OSError as error:
-        raise ValueError(f"tls: {error}: give a folder that `freshet certs` made, such as certs/trainer") from None
-    return grpc.ssl_channel_credentials(authority, key, certificate)
 
 
 def list_addresses(addresses: str | Sequence[str]) -> list[str]:

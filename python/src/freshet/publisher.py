@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch
+from freshet.credentials import Credentials, Folder
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
-from freshet.node import Folder, Node, SilentError, describe, list_addresses, load_credentials
+from freshet.node import Node, SilentError, describe, list_addresses
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupRequest, Stamp
@@ -54,7 +55,7 @@ class Publisher:
         self, origins: str | Sequence[str], writer: str, *, tls: Folder | None = None, timeout: float | None = 60
     ) -> None:
         self.timeout = timeout
-        self._credentials = load_credentials(tls)
+        self._credentials = Credentials(tls)
         self._leaders = Leaders(list_addresses(origins), self._credentials)
         self._lanes: list[Lane] = []
         try:
@@ -133,7 +134,7 @@ class Publisher:
     def _describe(self) -> DescribeResponse:
         deadline = self._deadline()
         with contextlib.ExitStack() as stack:
-            nodes = [Node(address, "origin", self._credentials) for address in self._leaders.addresses()]
+            nodes = [Node(address, "origin", self._credentials.current()) for address in self._leaders.addresses()]
             for node in nodes:
                 stack.callback(node.close)
             while True:

@@ -7,10 +7,11 @@ from collections.abc import Sequence
 from typing import Self
 
 from freshet.arrays import Array, as_ids
+from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
 from freshet.lookup import Lookup, Patience
-from freshet.node import Folder, list_addresses, load_credentials
+from freshet.node import list_addresses
 from freshet.rows import Rows, UnansweredError
 from freshet.table import Table, find_table
 
@@ -37,7 +38,7 @@ class Reader:
     ) -> None:
         self.timeout = timeout
         self._patience = Patience(least=max(hedge, 0.001))
-        self._discovery = Discovery(list_addresses(relays), load_credentials(tls))
+        self._discovery = Discovery(list_addresses(relays), Credentials(tls))
         try:
             self._routes = self._discovery.refresh(_RELAY_PATIENCE)
         except BaseException:
@@ -72,6 +73,8 @@ class Reader:
 
         Raises UnansweredError if some could not be had from any host.
         """
+        if self._closed.is_set():
+            raise FreshetError("the reader is closed")
         rows = Rows(self.table(table), as_ids(ids))
         if rows.table.dense and len(rows.ids) != 1:
             raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")

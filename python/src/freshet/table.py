@@ -20,6 +20,8 @@ class Table:
     format: Format
     #: The weights in a row, or zero for dense layers, which vary in length.
     dimension: int
+    #: A retired table takes no publishes. Lookups go on.
+    retired: bool = False
 
     @property
     def dense(self) -> bool:
@@ -40,7 +42,10 @@ class Table:
 
 
 def tables_of(description: DescribeResponse) -> dict[str, Table]:
-    return {table.name: Table(table.name, Format(table.format), table.dimension) for table in description.tables}
+    return {
+        table.name: Table(table.name, Format(table.format), table.dimension, table.retired)
+        for table in description.tables
+    }
 
 
 def find_table(tables: Mapping[str, Table], name: str) -> Table:

@@ -111,7 +111,7 @@ def test_a_bad_batch_is_refused_before_it_is_sent(publisher, table, ids, weights
 
 def test_a_replaced_trainer_is_fenced_in_every_group(cluster, publisher, reader, eventually):
     ids = np.arange(300, 400)
-    with Publisher(cluster.origin_addresses, "trainer", tls=cluster.credentials("trainer")) as successor:
+    with Publisher(cluster.origin_addresses, "trainer") as successor:
         successor.publish("users", ids, np.ones((100, 8)))
         for receipt in [publisher.submit("users", [id], np.zeros((1, 8))) for id in ids]:
             with pytest.raises(FencedError):

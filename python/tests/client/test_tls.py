@@ -1,0 +1,61 @@
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+from freshet import FreshetError, Publisher, Reader
+from freshet.local import Cluster
+
+IDS = np.arange(100)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster([{"name": "users", "format": "fp32", "dimension": 8}], tls=True) as cluster:
+        yield cluster
+
+
+def make_strangers(cluster, folder):
+    subprocess.run(["freshet", "certs", "--config", cluster.config, "--out", folder], check=True)
+    return folder
+
+
+def test_a_reader_cannot_publish(cluster):
+    with pytest.raises(FreshetError, match="PERMISSION_DENIED"):
+        Publisher(cluster.origin_addresses, "trainer", tls=cluster.credentials("reader"))
+
+
+def test_a_client_without_a_certificate_is_refused(cluster):
+    with pytest.raises(FreshetError, match="UNAUTHENTICATED"):
+        Publisher(cluster.origin_addresses, "trainer")
+    with pytest.raises(FreshetError, match="UNAUTHENTICATED"):
+        Reader(cluster.relay_addresses)
+
+
+def test_nodes_of_another_role_or_authority_are_not_trusted(cluster, tmp_path):
+    with pytest.raises(FreshetError, match=r"(?i)name"):
+        Reader(cluster.hosts[0].address, tls=cluster.credentials("reader"))
+    folder = shutil.copytree(cluster.credentials("reader"), tmp_path / "reader")
+    shutil.copy(make_strangers(cluster, tmp_path / "other") / "reader/ca.crt", folder)
+    with pytest.raises(FreshetError, match="CERTIFICATE_VERIFY_FAILED"):
+        Reader(cluster.relay_addresses, tls=folder)
+
+
+def test_the_folder_can_come_from_the_environment(cluster, monkeypatch, tmp_path):
+    monkeypatch.setenv("FRESHET_TLS", str(cluster.credentials("reader")))
+    Reader(cluster.relay_addresses).close()
+    with pytest.raises(ValueError, match="give a folder that `freshet certs` made"):
+        Reader(cluster.relay_addresses, tls=tmp_path)
+
+
+def test_running_clients_take_up_renewed_files(cluster, publisher, reader, eventually, tmp_path):
+    publisher.publish("users", IDS, np.zeros((100, 8)))
+    eventually(lambda: reader.lookup("users", IDS).found.all())
+    for process in cluster.processes():
+        process.kill()
+    shutil.copytree(make_strangers(cluster, tmp_path / "new"), cluster.folder / "certs", dirs_exist_ok=True)
+    for process in cluster.processes():
+        process.start()
+    publisher.publish("users", IDS, np.ones((100, 8)))
+    eventually(lambda: (reader.lookup("users", IDS).weights() == 1).all())
