@@ -105,6 +105,7 @@ func TestWithoutRefillsRelaysTakeNoRowsFromHosts(t *testing.T) {
 	c := start(t, plan)
 	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
 	c.publishBulk(trainer)
+	c.expectNothingToMend() // by its end, the host has a frontier that would tempt a relay
 	witness, crossed := newRanker(nil, trainer), c.crossed()
 	c.awaitAnswers(witness, c.Hosts[0])
 	for _, relay := range relays {
