@@ -16,7 +16,7 @@ func reference(b *testing.B) plan {
 	must(b, err)
 	bytes := *size * 1e6
 	return plan{
-		workload: w, bytes: bytes, speed: *speed, regions: []string{"a", "b", "c", "d"},
+		workload: w, bytes: bytes, speed: *speed, regions: []string{"a", "b", "c", "d", "e", "f", "g", "h"}[:*regions],
 		budget: config.Rate(8 * 0.025 * float64(bytes) / 60 * *speed),
 	}
 }
