@@ -22,15 +22,8 @@ type groups struct {
 	node *group.Node
 }
 
-// logPace keeps a busy log from syncing as often as a fast disk could. More entries
-// then share each fsync, and the messages and wakings that follow it.
-const logPace = 2 * time.Millisecond
-
 // lane is a queue of work. The node bounds how much it hands out.
 type lane struct {
-	// pace is the least that a job takes if it follows closely on another.
-	pace time.Duration
-
 	mu      sync.Mutex
 	changed sync.Cond
 	jobs    []job
@@ -51,25 +44,16 @@ func (g *groups) open(options group.Options) (err error) {
 	if g.node, err = group.Open(clock.Now(), options); err != nil {
 		return err
 	}
-	g.lanes[group.LogLane].pace = logPace
 	for _, l := range g.lanes {
-		g.working.Go(func() { g.work(l) })
+		g.working.Go(func() {
+			for j, ok := l.next(); ok; j, ok = l.next() {
+				if j.work(clock.Now()); j.then != nil {
+					g.do(func(_ *group.Node, now time.Duration) { j.then(now) })
+				}
+			}
+		})
 	}
 	return nil
-}
-
-func (g *groups) work(l *lane) {
-	var ended time.Duration
-	for j, ok := l.next(); ok; j, ok = l.next() {
-		began := clock.Now()
-		if j.work(began); began-ended < l.pace {
-			time.Sleep(began + l.pace - clock.Now())
-		}
-		if j.then != nil {
-			g.do(func(_ *group.Node, now time.Duration) { j.then(now) })
-		}
-		ended = clock.Now()
-	}
 }
 
 // close lets running work finish, and drops the rest as a crash would.
