@@ -76,7 +76,7 @@ func (f *Feed) StandBy() {
 // receiver that until now was fed by the other's.
 func (f *Feed) Imitate(other *Feed) {
 	for _, entry := range other.backlog.from(0) {
-		if f.admits(entry.ref) {
+		if f.admits(entry.ref, entry.floor) {
 			f.adopt(entry)
 		}
 	}
@@ -146,7 +146,7 @@ func (f *Feed) record(c *change) {
 		if f.spill.has(c.ref) {
 			return
 		}
-		if !f.admits(c.ref) {
+		if !f.admits(c.ref, f.partition.Rows.Frontier) {
 			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
 			return
 		}
@@ -267,7 +267,7 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	if floor >= current.Version {
 		return
 	}
-	if !f.admits(ref) {
+	if !f.admits(ref, floor) {
 		f.spill.add(ref, floor, f.spilledBytes(ref))
 		return
 	}

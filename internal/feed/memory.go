@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/row"
 )
 
 // Memory limits what all of a node's feeds keep of the rows that their receivers
@@ -21,6 +22,8 @@ type Memory struct {
 
 const (
 	leastDefault = 8 << 30
+	// ticketsInWord is how many entries a feed is charged for at a time.
+	ticketsInWord = 64
 
 	// rowBytes is what a waiting row takes in one feed. A follower is charged
 	// for a place in a queue too, since it may come to lead.
@@ -70,10 +73,19 @@ func (f *Feed) entryBytes() int64 {
 	return (rowBytes + mapBytes) * 11 / 10
 }
 
-// hasRoom reports whether a feed may hold so many entries. They may take no more
-// than the partition's part of what is still free. So a region that is cut off stops
-// short of the limit, and leaves room for the shorter backlogs of the others. Switches
-// share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
+// admits reports whether the backlog may take one more row. A receiver that keeps
+// up may use all the memory there is. Dense layers are few, and always fit.
+func (f *Feed) admits(ref priority.Ref, floor row.Version) bool {
+	p := f.partition
+	if f.hasRoom(f.backlog.rows+1) || p.table(ref).ID().Dense() {
+		return true
+	}
+	return min(floor, f.Frontier()) > p.overdue && (f.backlog.rows < int(f.reserved) || f.hasRoom(ticketsInWord))
+}
+
+// hasRoom reports whether so many entries are no more than the partition's part of what is
+// free. So the longer a backlog grows, the sooner it stops, and it stops short of the limit.
+// Switches share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
 func (f *Feed) hasRoom(entries int) bool {
 	a := &f.partition.account
 	return int64(entries)*f.entryBytes()*a.memory.partitions.Load() <= a.free()
@@ -88,8 +100,49 @@ func (f *Feed) reserve(ticket priority.Ticket) {
 	}
 }
 
-// Settle gives back the room that has fallen out of use. Call it now and then.
-func (p *Partition) Settle() {
+// shed drops bases of rows that are overdue, until an eighth of the
+// limit is spare. A feed that is cut off grows even once it takes no more rows: it is left
+// alone with the bases that it shared, while the others, which move on, need new ones.
+func (p *Partition) shed() {
+	memory := p.account.memory
+	allowed := memory.Limit() / 8 * 7
+	if memory.Used() <= allowed {
+		return
+	}
+	allowed /= memory.partitions.Load()
+	for _, f := range p.feeds {
+		allowed -= int64(f.reserved) * f.entryBytes()
+	}
+	for _, f := range p.feeds {
+		if f.backlog.floors.Lowest(p.overdue) == p.overdue {
+			continue
+		}
+		for _, entry := range f.backlog.from(0) {
+			if p.bases.bytes <= allowed {
+				return
+			}
+			if entry.base != 0 && entry.floor < p.overdue {
+				p.dropBase(entry.ref, entry.base)
+			}
+		}
+	}
+}
+
+// dropBase takes a base from all the feeds that share it.
+func (p *Partition) dropBase(ref priority.Ref, name base) {
+	for _, f := range p.feeds {
+		if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.at(ticket).base == name {
+			f.backlog.at(ticket).base = 0
+			p.bases.release(ref.Table, name)
+		}
+	}
+}
+
+// Settle gives back the room that has fallen out of use. Call it now and then. If
+// room is short, rows that have been lacked since before overdue give way to newer ones.
+func (p *Partition) Settle(overdue row.Version) {
+	p.overdue = overdue
+	p.shed()
 	used := p.bases.shrink()
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()

@@ -40,7 +40,7 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	p.from.account.memory.Fixed = limit
 	p.publish(0, rows)
 	p.session(1)
-	p.from.Settle()
+	p.from.Settle(0)
 	var cut []*Feed
 	for range 3 {
 		cut = append(cut, p.from.NewFeed(Options{Policy: priority.Priority, Delta: true}))
@@ -62,8 +62,8 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 		feed.Close()
 	}
 	p.session(p.from.Rows.Frontier)
-	p.from.Settle()
-	p.from.Settle()
+	p.from.Settle(0)
+	p.from.Settle(0)
 	// The coder has built its tables since before, so weigh the feed by doing away with it.
 	with, used := weigh(p.from), p.from.account.memory.Used()
 	p.feed.Close()
@@ -80,7 +80,7 @@ func TestARegionThatIsCutOffLeavesTheOthersTheirBases(t *testing.T) {
 	p.from.account.memory.Fixed = 2 << 20
 	p.publish(0, rows)
 	p.session(1)
-	p.from.Settle()
+	p.from.Settle(0)
 	cut := p.from.NewFeed(Options{Delta: true})
 	for first := uint64(0); first < rows; first += 1000 {
 		p.publish(first, 1000)
@@ -90,9 +90,32 @@ func TestARegionThatIsCutOffLeavesTheOthersTheirBases(t *testing.T) {
 			}
 		}
 		p.session(p.from.Rows.Frontier)
+		p.from.Settle(p.from.Rows.Frontier - 1)
 	}
 	if cut.Spilled() == 0 {
 		t.Error("the limit was never reached")
+	}
+}
+
+func TestBasesThatOnlyACutRegionStillNeedsGiveWay(t *testing.T) {
+	const rows, step = 2800, 100
+	p := newDeltaPair(t)
+	p.from.account.memory.Fixed = 2 << 20
+	p.publish(0, rows)
+	p.session(1)
+	p.from.NewFeed(Options{Delta: true})
+	for range 3 {
+		overdue := p.from.Rows.Frontier - 1
+		for first := uint64(0); first < rows; first += step {
+			p.publish(first, step)
+			p.from.Settle(overdue)
+		}
+		for _, entry := range p.feed.backlog.from(0) {
+			if entry.base == 0 || p.feed.Spilled() > 0 {
+				t.Fatalf("a row that is not overdue has no base, and %d are spilled", p.feed.Spilled())
+			}
+		}
+		p.session(p.from.Rows.Frontier)
 	}
 }
 
@@ -106,6 +129,7 @@ func TestTheFrontierMovesAndStaysTrueThoughRowsAreAlwaysSpilled(t *testing.T) {
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
 	changes := map[row.Key][]row.Version{}
 	for round := 0; err == nil && round < rounds; round++ {
+		p.from.overdue = p.from.Rows.Frontier
 		first := p.random.Uint64N(rows - 100)
 		p.publish(first, 100)
 		for id := first; id < first+100; id++ {

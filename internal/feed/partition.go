@@ -24,6 +24,8 @@ type Partition struct {
 
 	planner *priority.Planner
 	account account
+	// overdue is a version from about a target ago; see Settle.
+	overdue row.Version
 	bases   bases
 	roll    roll
 	feeds   []*Feed
@@ -34,7 +36,7 @@ func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priori
 	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, account: account{memory: memory}}
 	p.bases.account = &p.account
 	memory.partitions.Add(1)
-	p.Settle()
+	p.Settle(0)
 	return p
 }
 

@@ -79,7 +79,7 @@ func (f *Feed) loadEntry(table *rowset.Table, key row.Key, entry lack, base []by
 	slot, present := table.Find(key)
 	entry.ref = refOf(table, slot)
 	// If the row was saved before the change that is lacked, replaying the log will record that.
-	if _, twice := f.backlog.find(entry.ref); !present || twice || table.Row(slot).Version <= max(entry.floor, entry.held) || !f.admits(entry.ref) {
+	if _, twice := f.backlog.find(entry.ref); !present || twice || table.Row(slot).Version <= max(entry.floor, entry.held) || !f.admits(entry.ref, entry.floor) {
 		return
 	}
 	if f.delta {

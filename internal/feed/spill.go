@@ -113,11 +113,6 @@ func (s *spill) size() (bytes int64) {
 // Spilled returns how many rows of the backlog are remembered only as a bit.
 func (f *Feed) Spilled() int { return f.spill.rows }
 
-// admits reports whether the backlog may take one more row. Dense layers are few, and always fit.
-func (f *Feed) admits(ref priority.Ref) bool {
-	return f.hasRoom(f.backlog.rows+1) || f.partition.table(ref).ID().Dense()
-}
-
 func (f *Feed) spilledBytes(ref priority.Ref) int {
 	return keyAndVersionBytes + f.partition.table(ref).ID().Width()
 }

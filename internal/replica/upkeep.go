@@ -47,7 +47,7 @@ func (c *Copy) settle(now time.Duration) {
 	const settlesPerTarget = 50
 	if now >= c.nextSettle {
 		c.nextSettle = now + c.options.Target/settlesPerTarget
-		c.partition.Settle()
+		c.partition.Settle(c.partition.Timeline.VersionAt(now - c.options.Target))
 	}
 }
 
