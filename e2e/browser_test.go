@@ -133,7 +133,7 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	for _, name := range []string{"europe", "origin-1", "asia-host-2"} {
 		b.flip(name, true)
 	}
-	b.see("#verdict", "All is well")
+	b.see("body", `(?s)All is well(.*4 of 4 ready){3}`)
 	b.photograph("demo-recovered")
 }
 

@@ -25,6 +25,8 @@ on one screen. The browser fetched under 5 kB a second, two and a half minutes i
 - *How long a silent region has left.* It said "within 15m" however long the silence. Origin nodes now keep each relay's
   last report, and age it. That is a worst case, since rows may be going round by another link, and so it is drawn dashed.
   We did not use the feed's own belief, which says nothing of partitions that are routed another way.
+- *A host that had just restarted.* A screenshot showed "3 of 3 ready" in a region of four. A host's first report names no relay to count it,
+  so now the one that counted it before goes on doing so.
 
 **Cutting a link without root.** The demo's relays reach the origin through a TCP forwarder in the demo's own process.
 Stopping the relays with a signal would be simpler, but then hosts lose their relays too, and that is another fault. A switch in the nodes

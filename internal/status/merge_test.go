@@ -192,6 +192,15 @@ func TestAHostThatGoesIsMissedForAWhile(t *testing.T) {
 	}
 }
 
+func TestAHostThatRestartsIsCountedBeforeItHasChosenARelay(t *testing.T) {
+	s, relay := newScene(2), newTestRelay("r1")
+	relay.observe(0, s.state())
+	s.hosts["h1"].CountedBy, s.hosts["h1"].Refusal = "", "loading its checkpoints"
+	if said := relay.observe(time.Minute, s.state()); said.Hosts.Ready != 1 || notReady(said.Hosts).Count != 1 {
+		t.Errorf("the hosts are %v", said.Hosts)
+	}
+}
+
 func TestAGaugeFollowsACatchUp(t *testing.T) {
 	var g gauge
 	var part *report.Link

@@ -27,6 +27,10 @@ func (m *member) lost(now time.Duration) bool { return now-m.heard > staleReport
 
 // hear takes a host's report, unless its shard makes no sense.
 func (r roster) hear(at time.Duration, name, address string, said *report.Host) {
+	// A host writes its first report before it has a relay. It must not drop out of the count for that.
+	if old := r[name]; old != nil && said.CountedBy == "" {
+		said.CountedBy = old.report.CountedBy
+	}
 	if said.ShardIndex < said.ShardCount {
 		r[name] = &member{address: address, report: said, heard: at}
 	}
