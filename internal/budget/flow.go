@@ -59,12 +59,12 @@ func (f *Flow) Finish() {
 	f.book(0)
 }
 
-// Connect charges the packets that open and close a connection. It ends the
-// turn that a dialling flow took for them.
-func (f *Flow) Connect(now time.Duration) {
+// Connect charges the packets that open and close a connection, and an opening of
+// so many bytes that will be written without a turn. It ends the turn that a dialling flow took for them.
+func (f *Flow) Connect(now time.Duration, opening int) {
 	f.gate.advance(now)
 	f.turn = 0
-	f.book(connectionCost)
+	f.book(connectionCost + f.meter.onWire(opening))
 }
 
 // Close ends the flow. Its socket must have been reset, so that nothing more is sent.

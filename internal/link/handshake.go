@@ -90,18 +90,7 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := x.meterIfRemote(s, remote.Site); err != nil {
 		return err
 	}
-	if err := s.dial(x.Dial, remote.Address); err != nil {
-		return err
-	}
-	if x.Credentials != nil {
-		if err := x.hello.knock().writeTo(s); err != nil {
-			return err
-		}
-		if err := s.secure(tls.Client, x.Credentials); err != nil {
-			return err
-		}
-	}
-	if err := x.hello.writeTo(s.stream()); err != nil {
+	if err := x.introduce(s, remote.Address); err != nil {
 		return err
 	}
 	answer, err := readHello(s.stream())
@@ -116,6 +105,20 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	}
 	x.serve(s, answer.Node)
 	return nil
+}
+
+// introduce connects, and sends this node's hello.
+func (x *Exchange) introduce(s *socket, address string) error {
+	if x.Credentials == nil {
+		return s.dial(x.Dial, address, x.hello)
+	}
+	if err := s.dial(x.Dial, address, x.hello.knock()); err != nil {
+		return err
+	}
+	if err := s.secure(tls.Client, x.Credentials); err != nil {
+		return err
+	}
+	return x.hello.writeTo(s.stream())
 }
 
 // answer greets a caller and serves the connection until it ends.

@@ -48,18 +48,23 @@ func newSocket(ctx context.Context) *socket {
 // dial, or after attach.
 func (s *socket) meter(throttle *throttle, site string) (err error) {
 	if s.lane, err = throttle.open(site); err == nil && s.conn != nil {
-		s.lane.connect()
+		s.lane.connect(0)
 		s.watch()
 	}
 	return err
 }
 
-func (s *socket) dial(open func(context.Context, string) (net.Conn, error), address string) error {
+// dial connects, and says its opening at once, which is paid for beforehand. The other
+// end's kernel has answered by then, and it cannot charge that to a site until it is told which.
+func (s *socket) dial(open func(context.Context, string) (net.Conn, error), address string, opening hello) error {
+	if err := opening.writeTo(&s.outbox); err != nil {
+		return err
+	}
 	if s.lane != nil {
 		if _, err := s.awaitTurn(idle); err != nil {
 			return err
 		}
-		s.lane.connect()
+		s.lane.connect(s.outbox.Len())
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
 	defer cancel()
@@ -73,7 +78,7 @@ func (s *socket) dial(open func(context.Context, string) (net.Conn, error), addr
 	if s.lane != nil {
 		s.watch()
 	}
-	return nil
+	return s.flush(s.outbox.Len())
 }
 
 func (s *socket) attach(conn *net.TCPConn) error {

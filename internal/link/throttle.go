@@ -78,8 +78,8 @@ func (l *lane) observe() {
 	}
 }
 
-func (l *lane) connect() {
-	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now) })
+func (l *lane) connect(opening int) {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now, opening) })
 }
 
 func (l *lane) watch(counters func() budget.Counters) {
