@@ -105,7 +105,10 @@ def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> d
             torch.autograd.backward(log_loss(live(users, items), liked, reduction="sum"))
             optimizer.step()
             trained.update(itertools.product(["users"], users.tolist()), itertools.product(["items"], items.tolist()))
-        print(f"Replayed {len(stream.liked):,} ratings over {len(trained):,} rows in {time.monotonic() - start:.0f} s.")
+        took = time.monotonic() - start
+    print(f"Replayed {len(stream.liked):,} ratings over {len(trained):,} rows in {took:.0f} s.")
+    if took > 1.05 * seconds:
+        print("This machine fell behind, which made the budget less tight: raise --seconds and lower --kbps.")
     return {name: torch.stack(batch_losses) for name, batch_losses in losses.items()}
 
 
