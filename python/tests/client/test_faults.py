@@ -122,6 +122,22 @@ def test_the_rows_of_a_shard_that_is_left_come_with_the_error(cluster, reader, e
     eventually(lambda: reader.lookup("int8", IDS))
 
 
+def test_a_host_that_has_come_back_is_used_at_once(cluster, reader, eventually):
+    def newcomer_is_answered():
+        with Reader(cluster.relay_addresses) as newcomer:
+            newcomer.lookup("int8", IDS)
+
+    cluster.wait_until_ready()
+    with killed(cluster.hosts[0]):
+        for _ in range(3):
+            with killed(cluster.hosts[2]):
+                with pytest.raises(UnansweredError):
+                    reader.lookup("int8", IDS)
+                time.sleep(2)  # gRPC's pauses between attempts grow
+            eventually(newcomer_is_answered)
+            reader.lookup("int8", IDS)
+
+
 def test_lookups_outlast_the_relays_until_hosts_refuse_for_age(eventually):
     tables = [{"name": "users", "format": "fp32", "dimension": 8}]
     with (
