@@ -72,6 +72,12 @@ def serve(
     return reader, Recommender(freshet.torch.Embedding(reader, "users"), freshet.torch.Embedding(reader, "items"))
 
 
+def keep_pace(due: float) -> float:
+    """Waits until a batch is due, and returns how late it is."""
+    time.sleep(max(due - time.monotonic(), 0))
+    return time.monotonic() - due
+
+
 def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> dict[str, torch.Tensor]:
     """Returns each scorer's log loss for each batch."""
     tables = [nn.Embedding(int(ids.max()) + 1, DIMENSION, sparse=True) for ids in (stream.users, stream.items)]
@@ -90,9 +96,9 @@ def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> d
             settings = {"feeds": {"policy": policy}, "staleness": {"target": f"{target}s", "bound": "off"}}
             cluster = stack.enter_context(Cluster(TABLES, settings=settings, budget=f"{kbps}kbps"))
             regions[name] = serve(stack, cluster, live, optimizer)
-        start = time.monotonic()
+        start, lag = time.monotonic(), 0.0
         for step, (users, items, liked) in enumerate(batches):
-            time.sleep(max(start + seconds * step / len(batches) - time.monotonic(), 0))
+            lag = max(lag, keep_pace(start + seconds * step / len(batches)))
             snapshots.advance(time.monotonic() - start, len(trained))
             with torch.no_grad():
                 for reader, ranker in regions.values():
@@ -105,10 +111,9 @@ def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> d
             torch.autograd.backward(log_loss(live(users, items), liked, reduction="sum"))
             optimizer.step()
             trained.update(itertools.product(["users"], users.tolist()), itertools.product(["items"], items.tolist()))
-        took = time.monotonic() - start
-    print(f"Replayed {len(stream.liked):,} ratings over {len(trained):,} rows in {took:.0f} s.")
-    if took > 1.05 * seconds:
-        print("This machine fell behind, which made the budget less tight: raise --seconds and lower --kbps.")
+    print(f"Replayed {len(stream.liked):,} ratings over {len(trained):,} rows, at most {lag:.1f} s behind the pace.")
+    if lag > seconds / 50:
+        print("That is enough to distort what follows: raise --seconds and lower --kbps, or use a quieter machine.")
     return {name: torch.stack(batch_losses) for name, batch_losses in losses.items()}
 
 
@@ -141,10 +146,10 @@ def main() -> None:
     warnings.filterwarnings("ignore", "Sparse invariant checks")  # from Adagrad, about its own tensors
     stream = ratings.read(options.path) if options.path else ratings.make_up(options.count)
     losses = replay(stream, options.kbps, options.seconds, options.target)
-    print(f"{'':14}log loss  above live ± standard error")
+    print(f"{'':14}log loss  above the live model's: all, first half, second half")
     for name, loss in losses.items():
         excess = loss - losses["live model"]
-        print(f"{name:14}{loss.mean():8.4f}  {excess.mean():10.4f} ± {excess.std() / len(excess) ** 0.5:.4f}")
+        print(f"{name:14}{loss.mean():8.4f}", *(f"{part.mean():8.4f}" for part in (excess, *excess.chunk(2))))
     plot(losses, f"{stream.name}, replayed in {options.seconds:.0f} s through {options.kbps} kbit/s", options.plot)
     print(f"The plot is in {options.plot}.")
 
