@@ -98,8 +98,8 @@ func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening fu
 	return ctx.Err()
 }
 
-// check finds whatever would stop an import part way, and fills the roll.
-func (c *contents) check(ctx context.Context, ids *roll, progress *Progress) error {
+// check finds whatever would stop an import part way, and fills the census.
+func (c *contents) check(ctx context.Context, ids *census, progress *Progress) error {
 	progress.begin("checking the files")
 	if err := c.eachChunk(ctx, progress, (*source).verify, func(_ context.Context, table client.Table, rows client.Batch) error {
 		return ids.add(table, rows.IDs)

@@ -46,7 +46,7 @@ type Outcome struct {
 // importer is one run of an Import.
 type importer struct {
 	Import
-	ids       *roll
+	ids       *census
 	publisher *client.Publisher
 
 	mu       sync.Mutex
@@ -57,7 +57,7 @@ type importer struct {
 
 // Run checks all the files, and then publishes the rows that differ from the origin's.
 func (m Import) Run(ctx context.Context) ([]Outcome, error) {
-	ids, err := newRoll(m.Origin.Partitions())
+	ids, err := newCensus(m.Origin.Partitions())
 	if err != nil {
 		return nil, err
 	}

@@ -17,9 +17,9 @@ var (
 	tower = client.Table{Name: "tower", Format: client.FP16}
 )
 
-func TestARollHandsBackMoreIDsThanItKeepsInMemory(t *testing.T) {
+func TestACensusHandsBackMoreIDsThanItKeepsInMemory(t *testing.T) {
 	const partitions, count = 5, 1000
-	ids, err := newRoll(partitions)
+	ids, err := newCensus(partitions)
 	if err != nil {
 		t.Fatal(err)
 	}
