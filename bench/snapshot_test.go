@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // BenchmarkSnapshot exports the reference model and imports it over itself. Then it drops the
@@ -16,20 +17,15 @@ func BenchmarkSnapshot(b *testing.B) {
 	p := reference(b)
 	p.regions, p.budget, p.speed = p.regions[:1], unlimited, 1
 	c, program, folder := load(b, p), binary(b), b.TempDir()
-	run := func(arguments ...string) (*os.ProcessState, error) {
-		command := exec.Command(program, append(arguments, "--config", c.ConfigPath)...)
-		if output, err := command.CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("%w: %s", err, output)
-		}
-		return command.ProcessState, nil
+	command := func(arguments ...string) *exec.Cmd {
+		return exec.Command(program, append(arguments, "--config", c.ConfigPath)...)
 	}
 	timed := func(name, verb string) {
-		began := time.Now()
-		state, err := run(verb, folder)
-		must(b, err)
+		tool, began := command(verb, folder), time.Now()
+		peak := runWatched(b, tool)
 		b.ReportMetric(float64(p.bytes)/1e6/time.Since(began).Seconds(), name+"-MB/s")
-		b.ReportMetric((state.UserTime()+state.SystemTime()).Seconds()*1e9/float64(p.bytes), name+"-cpu-s/GB")
-		b.ReportMetric(float64(state.SysUsage().(*syscall.Rusage).Maxrss)/1e3, name+"-peak-MB")
+		b.ReportMetric((tool.ProcessState.UserTime()+tool.ProcessState.SystemTime()).Seconds()*1e9/float64(p.bytes), name+"-cpu-s/GB")
+		b.ReportMetric(float64(peak)/1e6, name+"-peak-MB")
 	}
 	timed("export", "export")
 	timed("unchanged", "import")
@@ -37,11 +33,8 @@ func BenchmarkSnapshot(b *testing.B) {
 	inUse, err := os.ReadFile(c.ConfigPath)
 	must(b, err)
 	must(b, os.WriteFile(c.ConfigPath, bytes.Replace(inUse, []byte("format:"), []byte("retired: true, format:"), 1), 0o600))
-	await := func(arguments ...string) {
-		must(b, c.Await(b.Context(), func() error { _, err := run(arguments...); return err }))
-	}
 	b.ReportMetric(c.usage(c.Processes()).resident/1e6, "resident-MB")
-	await("drop", c.table, "--accept-data-loss")
+	must(b, c.Await(b.Context(), func() error { return command("drop", c.table, "--accept-data-loss").Run() }))
 	must(b, os.WriteFile(c.ConfigPath, inUse, 0o600))
 	c.awaitEmptyDisks()
 	b.ReportMetric(c.usage(c.Processes()).resident/1e6, "dropped-resident-MB")
@@ -49,6 +42,22 @@ func BenchmarkSnapshot(b *testing.B) {
 	timed("import", "import")
 	c.converge()
 	b.ReportMetric(0, "ns/op")
+}
+
+// runWatched returns a command's peak memory. The figure that Wait gives would be its parent's, from before the exec.
+func runWatched(b *testing.B, command *exec.Cmd) (peak uint64) {
+	command.Stderr = os.Stderr
+	must(b, command.Start())
+	process, err := procfs.NewProc(command.Process.Pid)
+	must(b, err)
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		status, err := process.NewStatus()
+		if err != nil || status.VmHWM == 0 { // it has exited
+			must(b, command.Wait())
+			return peak
+		}
+		peak = status.VmHWM
+	}
 }
 
 // awaitEmptyDisks reports how long it takes until no data folder holds a tenth of the model.
@@ -68,6 +77,6 @@ func (c *cluster) awaitEmptyDisks() {
 			}
 			return err
 		}))
-		c.b.Logf("%s's disk is free within %v", node.Name, time.Since(began).Round(time.Second))
 	}
+	c.b.ReportMetric(time.Since(began).Seconds(), "disks-free-s")
 }
