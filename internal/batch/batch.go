@@ -123,7 +123,8 @@ func (b Batch) checkDistinct() error {
 	seen := make([]uint32, 1<<size)
 	for i := range b.Len() {
 		id := b.ID(i)
-		at := uint64(b.Table.Key(id)) >> (64 - size)
+		// Not the key's own leading bits: rows that come in order of key, as an export's do, share them.
+		at := uint64(b.Table.Key(id)) * 0x9e3779b97f4a7c15 >> (64 - size)
 		for ; seen[at] != 0; at = (at + 1) & (1<<size - 1) {
 			if b.ID(int(seen[at]-1)) == id {
 				return fmt.Errorf("ids: %d appears twice among ids and deletes: keep only its last change", id)
