@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,25 +78,37 @@ func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening fu
 			return nil
 		})
 	}
-	for _, s := range c.sources {
-		run(s, func() error { return opening(s) })
-		for _, b := range s.blocks {
-			for _, part := range b.chunks() {
-				run(s, func() error {
-					rows, err := part.read()
-					if err == nil {
-						err = visit(running, b.table, rows)
-					}
-					progress.add(float64(part.count*b.width)/float64(c.bytes), len(rows.IDs), len(rows.Values))
-					return err
-				})
-			}
+	for sources := range slices.Chunk(c.sources, workers) {
+		for _, s := range sources {
+			run(s, func() error { return opening(s) })
+		}
+		for _, part := range inTurns(sources) {
+			run(part.source, func() error {
+				rows, err := part.read()
+				if err == nil {
+					err = visit(running, part.table, rows)
+				}
+				progress.add(float64(part.count*part.width)/float64(c.bytes), len(rows.IDs), len(rows.Values))
+				return err
+			})
 		}
 	}
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+// inTurns lists the chunks of several files, taking one from each in turn.
+// An exported file has one group's rows, and would keep only that group busy.
+func inTurns(sources []*source) (all []chunk) {
+	for _, s := range sources {
+		for _, b := range s.blocks {
+			all = append(all, b.chunks()...)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b chunk) int { return cmp.Compare(a.first, b.first) })
+	return all
 }
 
 // check finds whatever would stop an import part way, and fills the census.

@@ -61,6 +61,8 @@ func sourcesIn(folder string, manifest *Manifest, tables []string) (sources []*s
 				sources = append(sources, &source{path: filepath.Join(folder, piece.File), listed: &manifest.Pieces[i]})
 			}
 		}
+		// Files from the same stretch of each listing go together, so that neighbours are of different groups.
+		slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.listed.Next-1, b.listed.Next-1) })
 		return sources, nil
 	}
 	entries, err := os.ReadDir(folder)
