@@ -8,6 +8,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)
 - [Dropping tombstones without bringing rows back](deletes.md)
+- [A drop is one fact, and each session begins with it](dropping-a-table.md)
+- [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [Restarting every node in turn](restarting-in-turn.md)
