@@ -36,4 +36,4 @@ from the file. But a stale file lacks every new table, and with the entry gone n
 | spilled rows stay in a feed | 3 |
 | a sender that is behind may bring rows back | 2 |
 
-In `BenchmarkSnapshot`, dropping a table of 1,024 MB took the largest node from 1,256 MB resident to 86 MB, and within 30 s no data folder held a tenth of the table.
+In `BenchmarkSnapshot`, dropping a table of 1,024 MB took the largest node from 1,256 MB resident to 86 MB, and within 30 s no data folder held a tenth of the table. With 512 MB the disks took 36 to 60 s.

@@ -22,6 +22,10 @@ So they are deleted only when the files are known to be everything: a folder wit
 **Ids go to a nameless file,** sorted out by table and partition, and come back a partition at a time. That finds both the other rows and any id that appears twice,
 whatever wrote the files. An export's own order would do the same without the file, but only for exports, and only into a cluster with as many partitions.
 
+**What we got wrong.** The first import of 1,024 MB cost the tool 50 CPU seconds a GB, and comparing alone 5. A batch is checked for repeated ids in a hash table
+indexed by the keys' leading bits, and an export's rows are in order of key, so they all fell into one run. At 512 MB, mixing the bits again took the cost from 11 seconds a GB to between 4.7 and 7.5.
+In the same change, files came to be read in turns, since each holds one group's rows. Speed rose only from 21 MB/s to 25-32, on a machine so busy that an origin node got under half a core.
+
 **`explain` asks the relays.** The leader's feed already has a belief about each region, for free. But it believes in rows that were lost with a cut link, and has none about a
 region that another feeds. So versions come only from relays' answers, which ride on the feed's connection and so within the budget, and a region that is silent is shown as unknown.
 We first waited 3 s. On a full link of 100 kbit/s 13 of 14 answers missed that, so it is now 8 s.
