@@ -285,7 +285,7 @@ func (f *Feed) enter(now time.Duration, entry lack) {
 // catchUp corrects a belief that is older than the receiver's own frontier.
 func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
 	// Of spilled rows we know no more than this, and the comparison then has nothing to correct.
-	f.spill.ahead, f.spill.behind = frontier, frontier
+	f.spill.setFloors(frontier)
 	if f.backlog.floors.Lowest(frontier) == frontier {
 		return
 	}

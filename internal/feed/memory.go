@@ -100,7 +100,7 @@ func (f *Feed) reserve(ticket priority.Ticket) {
 	}
 }
 
-// shed drops bases of rows that are overdue, until an eighth of the
+// shed drops the overdue bases of feeds that have no session, until an eighth of the
 // limit is spare. A feed that is cut off grows even once it takes no more rows: it is left
 // alone with the bases that it shared, while the others, which move on, need new ones.
 func (p *Partition) shed() {
@@ -114,7 +114,7 @@ func (p *Partition) shed() {
 		allowed -= int64(f.reserved) * f.entryBytes()
 	}
 	for _, f := range p.feeds {
-		if f.backlog.floors.Lowest(p.overdue) == p.overdue {
+		if f.sender != nil || f.backlog.floors.Lowest(p.overdue) == p.overdue {
 			continue
 		}
 		for _, entry := range f.backlog.from(0) {
