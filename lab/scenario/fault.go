@@ -74,6 +74,9 @@ type Fault struct {
 	Chance float64       // loss: of a drop; slow: of a duplicate
 	Scale  float64       // budget: a factor on the run's budget
 
+	// Topologies, if set, are the only ones in which the fault happens.
+	Topologies []string
+
 	Drawn bool `yaml:"-"` // by chaos
 }
 

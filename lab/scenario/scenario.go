@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -67,8 +68,17 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 	if err := s.Setting.check(); err != nil {
 		return nil, err
 	}
-	faults := append(s.Faults[:len(s.Faults):len(s.Faults)], s.drawChaos()...)
+	var faults []Fault
 	var err error
+	for _, fault := range s.Faults {
+		for _, topology := range fault.Topologies {
+			err = errors.Join(err, oneOf("topology", topology, Direct, Mesh, SharedEgress))
+		}
+		if len(fault.Topologies) == 0 || slices.Contains(fault.Topologies, s.Topology) {
+			faults = append(faults, fault)
+		}
+	}
+	faults = append(faults, s.drawChaos()...)
 	for i, fault := range faults {
 		if problem := fault.check(s.Setting); problem != nil {
 			err = errors.Join(err, fmt.Errorf("fault %d (%s): %w", i+1, fault.Do, problem))

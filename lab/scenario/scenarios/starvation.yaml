@@ -1,14 +1,16 @@
 about: >-
   For six hours, large and often-read changes could fill the budget, while other rows creep by tiny steps
-  and are hardly read. They must meet the bound, and their error must not grow. Then the budget falls to a
-  tenth: a warning must come first, hosts must refuse in time, and they must return by themselves.
+  and are hardly read. They must meet the bound, and their error must not grow. Then what can reach a region
+  falls to about a tenth of one link: a warning must come first, hosts must refuse in time, and they must return by themselves.
 workload: starvation
 size: 32MB
 speed: 30
 measure: 8h
 concerned: "*"
 faults:
-  - {at: 6h, do: budget, links: training>*, scale: 0.1, for: 30m}
+  - {at: 6h, do: budget, links: training>*, scale: 0.1, for: 30m, topologies: [direct]}
+  # Regions with links to each other share all four from the training site. At 32MB this is the least budget allowed.
+  - {at: 6h, do: budget, links: training>*, scale: 0.032, for: 30m, topologies: [mesh, shared-egress]}
 expect:
   - {figure: creeping_worst_staleness_s, at_most: 900}
   - {figure: creeping_error_growth, at_most: 0.25}
