@@ -81,7 +81,7 @@ func (c *Cluster) start() (err error) {
 			return fmt.Errorf("prepare %s: %w", planned.Name, err)
 		}
 	}
-	if err := c.SetBudgets(c.options.Setting.Links(), unlimited); err != nil {
+	if err := c.SetBudgets(nil); err != nil {
 		return err
 	}
 	if err := c.Certs.Make(context.Background(), c.options.Program, c.configPath()); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -41,14 +42,12 @@ type member struct{ Name, Address string }
 
 type section = map[string]any
 
-// SetBudgets writes a new budget for some links to the configuration file.
+// SetBudgets writes new budgets for some links to the configuration file.
 // The nodes obey it some time later: see [Cluster.AwaitBudgets].
-func (c *Cluster) SetBudgets(links []network.Link, bitsPerSecond float64) error {
+func (c *Cluster) SetBudgets(budgets scenario.Budgets) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, link := range links {
-		c.budgets[link] = bitsPerSecond
-	}
+	maps.Copy(c.budgets, budgets)
 	return c.writeLocked()
 }
 

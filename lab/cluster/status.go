@@ -49,14 +49,14 @@ func (c *Cluster) await(ctx context.Context, test func(*freshetv1.StatusResponse
 	}
 }
 
-// AwaitBudgets returns once the status says that a budget is in force on some links.
-func (c *Cluster) AwaitBudgets(ctx context.Context, links []network.Link, bitsPerSecond float64) error {
+// AwaitBudgets returns once the status says that some budgets are in force.
+func (c *Cluster) AwaitBudgets(ctx context.Context, budgets scenario.Budgets) error {
 	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
 		inForce := map[network.Link]float64{}
 		for _, link := range status.Links {
 			inForce[network.Link{From: link.From, To: link.To}] = link.BudgetBitsPerSecond
 		}
-		for _, link := range links {
+		for link, bitsPerSecond := range budgets {
 			if math.Abs(inForce[link]-bitsPerSecond) > 1 {
 				return fmt.Errorf("the budget in force on %s is %.0f bit/s, not %.0f", link, inForce[link], bitsPerSecond)
 			}

@@ -178,10 +178,7 @@ func (n *Node) linkedSites() (sites []string, addresses [][]net.IP) {
 
 func (n *Node) lowerBudgets() {
 	setting := n.config.Setting
-	n.config.Budgets = map[network.Link]float64{}
-	for _, link := range setting.Links() {
-		n.config.Budgets[link] = setting.Budget()
-	}
+	n.config.Budgets = setting.Budgets(setting.Links(), 1)
 	if setting.Topology == scenario.SharedEgress {
 		n.config.Egress = setting.Budget()
 	}

@@ -43,6 +43,9 @@ const (
 	Budget Kind = "budget"
 )
 
+// Narrow lets a link carry only part of its budget, and does not tell Freshet. Chaos does not draw it.
+const Narrow Kind = "narrow"
+
 var (
 	diskKinds = []Kind{EmptyDisk, OldDisk, FlipBits, Truncate}
 	nodeKinds = append([]Kind{Kill, Stop, CrashLoop, Pause, Isolate, Unplug, Slow, Clock, FullDisk}, diskKinds...)
@@ -54,7 +57,7 @@ func (k Kind) Destroys() bool { return slices.Contains(diskKinds, k) }
 
 // NeedsNamespaces reports whether the fault needs the right to make namespaces or mounts.
 func (k Kind) NeedsNamespaces() bool {
-	return slices.Contains([]Kind{Isolate, Unplug, Slow, FullDisk, Cut, Loss}, k)
+	return slices.Contains([]Kind{Isolate, Unplug, Slow, FullDisk, Cut, Loss, Narrow}, k)
 }
 
 // Leader stands for the origin node that leads the most groups when a fault begins.
@@ -72,7 +75,7 @@ type Fault struct {
 	Age    Span          // old-disk: how old
 	By     time.Duration // clock: how far; slow: how late, in real time
 	Chance float64       // loss: of a drop; slow: of a duplicate
-	Scale  float64       // budget: a factor on the run's budget
+	Scale  float64       // budget, narrow: a factor on the run's budget
 
 	// Topologies, if set, are the only ones in which the fault happens.
 	Topologies []string
@@ -93,7 +96,7 @@ func (f Fault) String() string {
 		text += fmt.Sprintf(" by %s", f.By)
 	case Loss:
 		text += fmt.Sprintf(" of %.0f%%", 100*f.Chance)
-	case Budget:
+	case Budget, Narrow:
 		text += fmt.Sprintf(" to %.2f times", f.Scale)
 	}
 	return text
@@ -104,7 +107,7 @@ func (f Fault) check(s Setting) error {
 	var names []string
 	patterns := f.Nodes
 	switch {
-	case slices.Contains(linkKinds, f.Do):
+	case slices.Contains(linkKinds, f.Do) || f.Do == Narrow:
 		patterns = f.Links
 		for _, link := range s.Links() {
 			names = append(names, link.String())
@@ -114,10 +117,10 @@ func (f Fault) check(s Setting) error {
 			names = append(names, node.Name)
 		}
 	default:
-		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", linkKinds, append(nodeKinds, Replace, Roll))
+		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", append(linkKinds, Narrow), append(nodeKinds, Replace, Roll))
 	}
 	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
-		return fmt.Errorf("name links for %v, and nodes for the other faults", linkKinds)
+		return fmt.Errorf("name links for %v, and nodes for the other faults", append(linkKinds, Narrow))
 	}
 	for _, pattern := range slices.Concat(patterns, f.From) {
 		if pattern != Leader && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
@@ -139,7 +142,7 @@ func (f Fault) checkAmounts(s Setting) error {
 		return errors.New("by: say how much")
 	case f.Do == Loss && f.Chance <= 0:
 		return errors.New("chance: say how much is lost, such as 0.1")
-	case f.Do == Budget && f.Scale <= 0:
+	case (f.Do == Budget || f.Do == Narrow) && f.Scale <= 0:
 		return errors.New("scale: give a factor, such as 0.5")
 	}
 	return nil

@@ -64,12 +64,50 @@ func (s Setting) Links() []network.Link {
 	sites := append([]string{TrainingSite}, s.RegionNames()...)
 	for i, from := range sites {
 		for _, to := range sites[i+1:] {
-			if link := (network.Link{From: from, To: to}); from == TrainingSite || s.Topology != Direct {
+			if link := (network.Link{From: from, To: to}); from == TrainingSite || s.Topology != Direct && s.width(link) > 0 {
 				links = append(links, link, link.Reverse())
 			}
 		}
 	}
 	return links
+}
+
+// BudgetOf returns a link's budget in bits a real second.
+func (s Setting) BudgetOf(link network.Link) float64 { return s.Budget() * s.width(link) }
+
+// Budgets are in bits a real second.
+type Budgets = map[network.Link]float64
+
+// Budgets returns a multiple of some links' budgets.
+func (s Setting) Budgets(links []network.Link, scale float64) Budgets {
+	budgets := Budgets{}
+	for _, link := range links {
+		budgets[link] = scale * s.BudgetOf(link)
+	}
+	return budgets
+}
+
+func (s Setting) width(link network.Link) float64 {
+	for _, name := range []string{link.String(), link.Reverse().String()} {
+		if width, given := s.Widths[name]; given {
+			return width
+		}
+	}
+	return 1
+}
+
+// checkWidths refuses a name that is no link's, and a region with no link from the training site.
+func (s Setting) checkWidths() error {
+	even := s
+	even.Widths = nil
+	links := even.Links()
+	for name, width := range s.Widths {
+		i := slices.IndexFunc(links, func(link network.Link) bool { return link.String() == name })
+		if i < 0 || width < 0 || width == 0 && (links[i].From == TrainingSite || links[i].To == TrainingSite) {
+			return fmt.Errorf("widths: %q must be a link of this topology, and only one between regions may have no width", name)
+		}
+	}
+	return nil
 }
 
 // Patterns matches names of nodes, such as europe-*, or of links, such as *>europe.

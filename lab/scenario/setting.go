@@ -31,6 +31,8 @@ type Setting struct {
 	Shaper      float64       `json:"shaper"` // the shaper's rate, in budgets
 	RoundTrip   time.Duration `json:"rtt_ns" yaml:"rtt"`
 	Loss        float64       `json:"loss"`
+	// Widths multiplies the budgets of pairs of sites, named like europe>asia. Zero takes the link away.
+	Widths map[string]float64 `json:"widths,omitempty"`
 
 	Origins int `json:"origins"`
 	Regions int `json:"regions"`
@@ -95,7 +97,8 @@ func (s Setting) check() error {
 		require(s.Loss >= 0 && s.Loss < 1, "loss is a chance, such as 0.02"),
 		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),
 		require(s.Origins >= 3 && s.Relays >= 2 && s.Shards >= 1, "there must be at least 3 origins, 2 relays and 1 shard"),
-		require(s.System != Redis || s.Topology == Direct, "Redis runs only on direct links"))
+		require(s.System != Redis || s.Topology == Direct, "Redis runs only on direct links"),
+		s.checkWidths())
 }
 
 func oneOf(field, value string, choices ...string) error {

@@ -39,12 +39,12 @@ func (s *stage) throttle(ctx context.Context) error {
 		if s.Topology == scenario.SharedEgress {
 			s.cluster.SetEgress(s.Budget())
 		}
-		if err := s.cluster.SetBudgets(s.Links(), s.Budget()); err != nil {
+		if err := s.cluster.SetBudgets(s.Budgets(s.Links(), 1)); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, startPatience)
 		defer cancel()
-		if err := s.cluster.AwaitBudgets(ctx, s.Links(), s.Budget()); err != nil {
+		if err := s.cluster.AwaitBudgets(ctx, s.Budgets(s.Links(), 1)); err != nil {
 			return fmt.Errorf("lower the budgets: %w", err)
 		}
 	}
@@ -55,26 +55,27 @@ func (s *stage) throttle(ctx context.Context) error {
 			}
 		}
 	}
-	return s.shape(s.Links(), s.Budget())
+	return s.shape(s.Budgets(s.Links(), 1))
 }
 
-func (s *stage) shape(links []network.Link, budget float64) (err error) {
+func (s *stage) shape(budgets scenario.Budgets) (err error) {
 	if !s.shaped {
 		return nil
 	}
-	for _, link := range links {
+	for link, budget := range budgets {
 		err = errors.Join(err, s.network.Shape(link, s.Shaper*budget))
 	}
 	return err
 }
 
-// changeBudget moves some links from one budget to another. Each step gives the
+// changeBudget moves some links from one multiple of their budgets to another. Each step gives the
 // system the least that the promise does: a higher budget holds from the moment it
 // is asked for, and a lower one from the moment it is reported as in force.
 func (s *stage) changeBudget(ctx context.Context, links []network.Link, from, to float64) error {
+	budgets := s.Budgets(links, to)
 	impose := func() error {
-		s.meter.setBudget(links, to)
-		return s.shape(links, to)
+		s.meter.setBudgets(budgets)
+		return s.shape(budgets)
 	}
 	if s.cluster == nil {
 		return impose()
@@ -84,12 +85,12 @@ func (s *stage) changeBudget(ctx context.Context, links []network.Link, from, to
 			return err
 		}
 	}
-	if err := s.cluster.SetBudgets(links, to); err != nil {
+	if err := s.cluster.SetBudgets(budgets); err != nil {
 		return err
 	}
 	patience, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	if err := s.cluster.AwaitBudgets(patience, links, to); err != nil {
+	if err := s.cluster.AwaitBudgets(patience, budgets); err != nil {
 		s.violate(tally.Budget, "a new budget was not in force after %v: %v", startPatience, err)
 		return nil
 	}

@@ -31,7 +31,7 @@ type meter struct {
 
 func newMeter(setting scenario.Setting, start time.Time) *meter {
 	m := &meter{setting: setting, start: start, samples: map[network.Link][]window.Sample{}, budgets: map[network.Link][]window.Budget{}}
-	m.setBudget(m.links(), setting.Budget())
+	m.setBudgets(setting.Budgets(m.links(), 1))
 	return m
 }
 
@@ -43,10 +43,10 @@ func (m *meter) links() []network.Link {
 	return m.setting.Links()
 }
 
-func (m *meter) setBudget(links []network.Link, bitsPerSecond float64) {
+func (m *meter) setBudgets(budgets scenario.Budgets) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, link := range links {
+	for link, bitsPerSecond := range budgets {
 		m.budgets[link] = append(m.budgets[link], window.Budget{From: time.Since(m.start), BitsPerSecond: bitsPerSecond})
 	}
 }

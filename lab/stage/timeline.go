@@ -136,16 +136,19 @@ func (d *director) playOnLinks(ctx context.Context, fault scenario.Fault) error 
 			defer d.takeTurn(link.String())()
 		}
 		defer d.begin(fault, nil)()
-		usual, changed := d.Budget(), d.Budget()*fault.Scale
-		if err := d.changeBudget(ctx, links, usual, changed); err != nil || !sleep(ctx, fault.For.Real(d.Setting)) {
+		if err := d.changeBudget(ctx, links, 1, fault.Scale); err != nil || !sleep(ctx, fault.For.Real(d.Setting)) {
 			return err
 		}
-		return d.changeBudget(ctx, links, changed, usual)
+		return d.changeBudget(ctx, links, fault.Scale, 1)
 	}
 	defer d.begin(fault, nil)()
 	return sustain(ctx, fault.For.Real(d.Setting), links, func(link network.Link) (network.Undo, error) {
-		if fault.Do == scenario.Cut {
+		switch fault.Do {
+		case scenario.Cut:
 			return d.network.Cut(link)
+		case scenario.Narrow:
+			widen := func() error { return d.network.Shape(link, d.Shaper*d.BudgetOf(link)) }
+			return widen, d.network.Shape(link, fault.Scale*d.BudgetOf(link))
 		}
 		return d.network.Impair(link, network.Impairment{Loss: fault.Chance})
 	})
