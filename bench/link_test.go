@@ -115,7 +115,7 @@ func (r *linkRig) add(ctx context.Context, self replica.Identity, senders int) (
 	exchange := link.NewExchange(node, self, link.Shape{}, slog.New(slog.DiscardHandler))
 	exchange.Dial, exchange.Credentials = machine.Dial, r.credentials(self)
 	exchange.SetBudgets(map[string]float64{far: linkBudget}, 0)
-	exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
+	exchange.SetShare(link.Share{Senders: senders, Kept: 1 / float64(senders)})
 	r.nodes = append(r.nodes, node)
 	r.tasks.Go(func() { _ = exchange.Run(ctx, listener) }) // if it fails, no rows arrive
 	return node, exchange, link.Remote{Name: self.Name, Site: self.Site, Address: machine.Address}

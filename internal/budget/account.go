@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// Window is the span over which a budget is promised.
@@ -113,7 +116,7 @@ func (a *account) allows(bytes float64) bool { return a.pace > 0 && a.room() >= 
 // read returns how long to wait after reading some bytes, to stay within the intake.
 func (a *account) read(bytes float64) time.Duration {
 	if a.next == 0 {
-		return Forever
+		return math.MaxInt64
 	}
 	a.readUntil = max(a.readUntil, a.now-burst) + time.Duration(bytes/(intake*a.next)*float64(time.Second))
 	return max(0, a.readUntil-a.now)

@@ -134,7 +134,7 @@ func TestALapsedLeaseLeavesTheFloor(t *testing.T) {
 func TestReadingIsNoFasterThanCanBeAcknowledged(t *testing.T) {
 	gate := budget.NewGate(0)
 	gate.SetBudgets(0, map[string]float64{"origin": mbit}, 0)
-	gate.SetShare(0, budget.Share{Senders: 1, Fraction: 1, Until: budget.Forever})
+	gate.SetShare(0, budget.Share{Senders: 1, Kept: 1})
 	flow, err := gate.Open("origin")
 	if err != nil {
 		t.Fatal(err)

@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// margin is the part of a budget that is never handed out. It covers a packet's
@@ -20,9 +17,6 @@ const (
 	floorRate = 4096
 )
 
-// Forever is the Until of a share that needs no lease.
-const Forever = time.Duration(math.MaxInt64)
-
 // Share is one node's part of every budget out of its site. At any moment the
 // fractions of a site's nodes must add up to at most 1.
 type Share struct {
@@ -33,6 +27,8 @@ type Share struct {
 	Fraction float64
 	// Until is when the Fraction lapses, unless the share is set again.
 	Until time.Duration
+	// Kept is a further fraction, which never lapses.
+	Kept float64
 }
 
 // of returns the share's bytes a second, out of a budget in bits a second.
@@ -43,5 +39,5 @@ func (s Share) of(budget float64) float64 {
 	senders := float64(s.Senders)
 	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
 	floor := min(max(usable*floorPart, floorRate), usable/senders/4)
-	return floor + min(max(s.Fraction, 0), 1)*(usable-senders*floor)
+	return floor + min(max(s.Kept+s.Fraction, 0), 1)*(usable-senders*floor)
 }

@@ -131,6 +131,20 @@ func (c *Config) Budgets(from string) map[string]float64 {
 	return budgets
 }
 
+// Inherits names, for each relay of a region that has links to other regions, the
+// relay before it. That is the one whose partitions it takes over, and so whose budget it may need.
+func (c *Config) Inherits() map[string]string {
+	inherits := map[string]string{}
+	for _, region := range c.Regions {
+		if len(c.Budgets(region.Name)) > 1 {
+			for i, relay := range region.Relays {
+				inherits[region.Relays[(i+1)%len(region.Relays)].Name] = relay.Name
+			}
+		}
+	}
+	return inherits
+}
+
 // Topology returns what routes are worked out from.
 func (c *Config) Topology() route.Topology {
 	topology := route.Topology{

@@ -124,7 +124,7 @@ func (r *region) startOrigin(listener *port.Port) {
 	r.publish(items, nil)
 	exchange := link.NewExchange(r.origin, self, link.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
 	exchange.SetBudgets(cluster.Budgets("training"), 0)
-	exchange.SetShare(link.Share{Senders: 1, Fraction: 1, Until: link.Forever})
+	exchange.SetShare(link.Share{Senders: 1, Kept: 1})
 	r.run(listener.Serve)
 	r.run(func(ctx context.Context) error { return exchange.Run(ctx, listener.Feeds) })
 	r.run(func(ctx context.Context) error {

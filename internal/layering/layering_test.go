@@ -18,7 +18,7 @@ const module = "github.com/larkfeed/freshet/"
 // protocol lists the packages that a simulation must be able to drive and to
 // replay. They are handed the time and the bytes, and reach for neither.
 var protocol = []string{
-	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/group", "internal/ledger", "internal/partition",
+	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/group", "internal/ledger", "internal/loan", "internal/partition",
 	"internal/priority", "internal/replica", "internal/route", "internal/row", "internal/rowset", "internal/tally",
 }
 

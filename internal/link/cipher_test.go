@@ -46,7 +46,7 @@ func TestAHandshakeWaitsForTheBudget(t *testing.T) {
 	if sent := callee.Usage()[0].Bytes; sent > 1000 || callee.opened.Load() > 0 {
 		t.Errorf("a node without a share sent %d bytes", sent)
 	}
-	callee.SetShare(Share{Senders: 1, Fraction: 1, Until: Forever})
+	callee.SetShare(Share{Senders: 1, Kept: 1})
 	eventually(t, "a session", func() bool { return callee.opened.Load() > 0 })
 }
 

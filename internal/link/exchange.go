@@ -33,9 +33,6 @@ import (
 // Share is this node's part of every budget out of its site.
 type Share = budget.Share
 
-// Forever is the Until of a Share that needs no lease.
-const Forever = budget.Forever
-
 // Usage is what this node has sent on one link, and under which budget.
 type Usage = budget.Usage
 

@@ -117,7 +117,7 @@ func start(t *testing.T, name, site, address string, adjust ...func(*end)) *end 
 	e.Exchange = NewExchange(nil, self, Shape{24, 6}, slog.New(slog.NewTextHandler(e, nil)))
 	e.drive(e.Exchange)
 	e.SetBudgets(map[string]float64{"us": 8e6, "eu": 8e6}, 0)
-	e.SetShare(Share{Senders: 1, Fraction: 1, Until: Forever})
+	e.SetShare(Share{Senders: 1, Kept: 1})
 	for _, f := range adjust {
 		f(e)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,6 +132,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		Delta:      cluster.Feeds.Delta,
 		FeedMemory: cluster.Feeds.Memory,
 		Regions:    cluster.RegionNames(),
+		Inherits:   cluster.Inherits(),
 		Log:        log,
 	})
 	o.exchange = link.NewExchange(o.replica, o.self, link.Shape(o.shape), log)
@@ -197,6 +199,9 @@ func (o *origin) tick(ctx context.Context) error {
 		o.groups.do(func(node *group.Node, now time.Duration) {
 			node.Tick(now)
 			leased, until = node.Leases(now)
+			if slices.Contains(leased, 0) {
+				o.replica.Witness(now, until)
+			}
 			err = node.Err()
 		})
 		o.exchange.SetShare(link.Share{

@@ -11,14 +11,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/headroom"
 	"github.com/larkfeed/freshet/internal/link"
+	"github.com/larkfeed/freshet/internal/loan"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/regional"
@@ -80,8 +83,6 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (r *relay) serve(ctx context.Context, listener *port.Port) error {
-	senders := len(r.region.Relays)
-	r.node.Exchange.SetShare(link.Share{Senders: senders, Fraction: 1 / float64(senders), Until: link.Forever})
 	r.apply(r.watcher.Current())
 	listener.Ready = r.node.Ready
 	r.monitor = status.NewRelay(r.node.Monitor(r.watcher.Refusal), r.watcher.Current().Partitions)
@@ -92,9 +93,32 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return listener.Serve(ctx) })
 	tasks.Go(func() error { return r.node.Run(ctx) })
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
+	tasks.Go(func() error { r.holdShare(ctx); return nil })
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	return tasks.Wait()
+}
+
+// holdShare lets the relay spend its part of the links out of its region. Where
+// those carry rows, that part is on loan, and a dead relay's goes to its heir.
+func (r *relay) holdShare(ctx context.Context) {
+	senders := len(r.region.Relays)
+	each := 1 / float64(senders)
+	if _, lends := r.watcher.Current().Inherits()[r.self.Name]; !lends {
+		r.node.Exchange.SetShare(link.Share{Senders: senders, Kept: each})
+		return
+	}
+	ticker := time.NewTicker(loan.Term / 40)
+	defer ticker.Stop()
+	for {
+		shares, until := r.node.Replica.Shares(clock.Now())
+		r.node.Exchange.SetShare(link.Share{Senders: senders, Kept: each * loan.Kept, Fraction: each * shares, Until: until})
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 // apply puts in force the parts of a configuration that may change.
@@ -125,6 +149,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			NoRefill:   cluster.Feeds.NoRefill,
 			FeedMemory: cluster.Feeds.Memory,
 			Relays:     holders,
+			Inherits:   cluster.Inherits(),
 			Route: func(p partition.ID, view route.View) route.Choice {
 				return r.plan.Load().Choose(r.region.Name, p, view)
 			},

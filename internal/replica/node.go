@@ -70,6 +70,8 @@ type Options struct {
 	NoRefill bool
 	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
 	Route func(partition.ID, route.View) route.Choice
+	// Inherits names, for each relay of a region that has links to others, the sibling whose heir it is.
+	Inherits map[string]string
 
 	Log *slog.Logger
 }
@@ -89,6 +91,7 @@ type Node struct {
 	peers   []*Peer
 	report  []byte
 	weights map[row.Table]float64
+	lending
 }
 
 // New returns a node that holds no partition yet.

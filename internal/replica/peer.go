@@ -86,15 +86,16 @@ func (p *Peer) Receive(now time.Duration, encoded []byte) error {
 	if err := proto.Unmarshal(encoded, &frame); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", p.remote.Name, err)
 	}
-	if frame.Echo > p.pingAt(now) {
+	if max(frame.Echo, frame.Backing.GetPing()) > p.pingAt(now) {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", p.remote.Name)
 	}
 	if err := p.receiveHeader(now, &frame); err != nil {
 		return err
 	}
+	p.receiveBacking(frame.Backing)
 	context := feed.Context{Now: now, PingSent: frontier.Never, Decoder: &p.decoder}
 	if frame.Echo != 0 {
-		context.PingSent = p.opened + time.Duration(frame.Echo-1)*time.Microsecond
+		context.PingSent = p.sentAt(frame.Echo)
 	}
 	for _, message := range frame.Messages {
 		if c := p.node.Copy(partition.ID(message.Partition)); c != nil {
@@ -111,6 +112,11 @@ func (p *Peer) Receive(now time.Duration, encoded []byte) error {
 // pingAt returns the ping that stands for a time.
 func (p *Peer) pingAt(now time.Duration) uint64 {
 	return uint64(max(0, now-p.opened)/time.Microsecond) + 1
+}
+
+// sentAt is the inverse of pingAt.
+func (p *Peer) sentAt(ping uint64) time.Duration {
+	return p.opened + time.Duration(ping-1)*time.Microsecond
 }
 
 func (p *Peer) receiveHeader(now time.Duration, frame *wire.Frame) error {

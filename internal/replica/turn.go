@@ -59,6 +59,9 @@ func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 	}
 	t := turn{now: now, pace: feed.Pace{Bytes: goal, Serving: p.remote.Role == Host}}
 	frame := p.header(&t, bytesPerSecond)
+	if frame.Ping != 0 { // so that it costs no packet of its own
+		frame.Backing = p.backing(&t)
+	}
 	p.credit.earn(now, bytesPerSecond, p.node.options.Target)
 	// A turn is cut by an estimate, so one that falls a little short also ends the frame.
 	for size := proto.Size(frame); size < goal/2; {

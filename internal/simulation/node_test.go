@@ -30,6 +30,7 @@ type node struct {
 		since   time.Duration
 	}
 	member
+	holding holding
 }
 
 func (n *node) running() bool { return n.replica != nil && !n.paused }
@@ -42,7 +43,7 @@ func (w *world) start(n *node) {
 	if n.replica != nil {
 		return
 	}
-	n.Incarnation, n.paused, n.member = w.random.Uint64(), false, member{}
+	n.Incarnation, n.paused, n.member, n.holding = w.random.Uint64(), false, member{}, holding{}
 	n.offset, n.drift = w.between(0, 100*time.Hour), (w.random.Float64()-0.5)/2000
 	n.nextAudit = w.clock(n) + w.auditEvery
 	options := w.options

@@ -1,0 +1,67 @@
+// Package loan lets a relay spend the budget of a sibling that cannot.
+//
+// Each of a region's relays owns an equal share of the links out of it, and has
+// one heir. Two relays alone cannot tell a dead sibling from one that is cut off
+// and still sending, so the origin node that leads group 0 is a witness:
+//
+//   - the owner may spend its share while the witness or its heir backs it;
+//   - the heir may spend it while the witness and the heir itself both back that.
+//
+// A voter never backs both at once, and each pair of those conditions has a
+// voter in common. So a share has at most one spender, whatever is cut or paused.
+//
+// Backing answers a ping, and lasts for a [Term] from when that was sent, on the
+// pinger's clock. The voter counts from when it arrived, which is later.
+package loan
+
+import "time"
+
+const (
+	// Term spans a long round trip, and the waits for a ping and for its answer.
+	Term = 2 * time.Second
+	// bond is how long a voter is held to its word, with a margin for the clocks' rates.
+	bond = Term + Term/100
+
+	// Kept is the part of its share that a relay needs no backing for, and never
+	// lends. It is enough to acknowledge a full link the other way.
+	Kept = 1.0 / 6
+)
+
+type party uint8
+
+const (
+	unknown party = iota
+	owner
+	heir
+)
+
+// Vote is one voter's word on one share.
+type Vote struct {
+	backed party
+	until  time.Duration
+	// wanted is when the owner last asked.
+	wanted time.Duration
+}
+
+// NewVote returns the vote of a node that became a voter at some time. It backs
+// nobody until all that an earlier voter, or its own last life, promised has lapsed.
+func NewVote(since time.Duration) *Vote { return &Vote{until: since + bond, wanted: since} }
+
+// ForOwner reports whether the voter backs a request that came from the owner at some time.
+func (v *Vote) ForOwner(asked time.Duration) bool {
+	v.wanted = max(v.wanted, asked)
+	return v.back(owner, asked)
+}
+
+// ForHeir is the same for the heir, which comes second.
+func (v *Vote) ForHeir(asked time.Duration) bool {
+	return asked >= v.wanted+bond && v.back(heir, asked)
+}
+
+func (v *Vote) back(asker party, asked time.Duration) bool {
+	if v.backed != asker && asked < v.until {
+		return false
+	}
+	v.backed, v.until = asker, max(v.until, asked+bond)
+	return true
+}

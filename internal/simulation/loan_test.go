@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/loan"
+	"github.com/larkfeed/freshet/internal/replica"
+)
+
+// holding is the shares that a relay last told its gate of, and their end on its own clock.
+type holding struct {
+	shares float64
+	until  time.Duration
+}
+
+// witness is the lease of group 0, as package group keeps it: never two holders at once.
+type witness struct {
+	holder *node
+	until  time.Duration
+}
+
+func (w *world) inherits() map[string]string {
+	if !w.mesh {
+		return nil
+	}
+	inherits := map[string]string{}
+	for _, region := range w.regions {
+		inherits[region+"-relay-0"], inherits[region+"-relay-1"] = region+"-relay-1", region+"-relay-0"
+	}
+	return inherits
+}
+
+// stepLoans fails if a region's relays, paused ones included, may spend more than its budget.
+func (w *world) stepLoans() {
+	const lease = 600 * time.Millisecond
+	if n := w.leader; n != nil && (n == w.witness.holder || w.now > w.witness.until) {
+		w.witness = witness{n, w.now + lease + step}
+		n.replica.Witness(w.clock(n), w.clock(n)+lease)
+	}
+	for _, n := range w.nodes {
+		if n.Role == replica.Relay && n.running() {
+			n.holding.shares, n.holding.until = n.replica.Shares(w.clock(n))
+		}
+	}
+	for _, region := range w.regions {
+		if spent := w.spendable(region+"-relay-0") + w.spendable(region+"-relay-1"); spent > 1.001 {
+			w.fatalf("the relays of %s may spend %.2f of its budget", region, spent)
+		}
+	}
+}
+
+// spendable returns the part of its region's budget that a relay may spend now.
+func (w *world) spendable(relay string) float64 {
+	n := w.named(relay)
+	if n.replica == nil || w.clock(n) >= n.holding.until {
+		return loan.Kept / 2
+	}
+	return (loan.Kept + n.holding.shares) / 2
+}
+
+func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
+	const owner, heir, outage = "east-relay-0", "east-relay-1", 5 * loan.Term
+	cutFrom := func(w *world, roles ...replica.Role) {
+		for _, other := range w.withRole(roles...) {
+			w.cutFor([2]string{owner, other.Name}, outage)
+			w.cutFor([2]string{other.Name, owner}, outage)
+		}
+	}
+	faults := []struct {
+		name  string
+		lends bool
+		do    func(w *world)
+	}{
+		{"dead", true, func(w *world) { w.stop(w.named(owner)); w.after(outage, func() { w.start(w.named(owner)) }) }},
+		{"isolated", true, func(w *world) { cutFrom(w, replica.Origin, replica.Relay) }},
+		{"cut from the origin", true, func(w *world) { cutFrom(w, replica.Origin) }},
+		{"cut from its sibling", false, func(w *world) { w.cutFor([2]string{owner, heir}, outage) }},
+	}
+	eachLoaded(t, func(w *world) {
+		expect := func(when string, least, most float64) {
+			if got, all := w.spendable(heir), w.spendable(owner)+w.spendable(heir); w.mesh && (got < least || got > most || all < 0.99) {
+				w.fatalf("%s, the heir may spend %.2f of the budget, and both %.2f", when, got, all)
+			}
+		}
+		for _, fault := range faults {
+			fault.do(w)
+			w.run(outage-step, w.train)
+			if fault.lends {
+				expect("with the owner "+fault.name, 0.9, 1)
+			} else {
+				expect("with the owner "+fault.name, 0.49, 0.51)
+			}
+			w.run(outage, w.train)
+			expect("after the owner was "+fault.name, 0.49, 0.51)
+		}
+	})
+}
