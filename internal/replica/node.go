@@ -85,6 +85,7 @@ type Node struct {
 	lookups  atomic.Uint64          // counts them, to vary which rows are sampled
 	offer    atomic.Pointer[offer]
 	reach    atomic.Int32
+	traffic  traffic
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
@@ -158,6 +159,7 @@ func (n *Node) Tick(now time.Duration) {
 	peers := n.connected()
 	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.remote.Role == Host })
 	next := &offer{}
+	n.traffic.beginTick()
 	for c := range n.held {
 		c.tick(now, sources, next)
 		if n.options.Self.Role == Host {

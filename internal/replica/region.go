@@ -29,6 +29,8 @@ type regionFeed struct {
 // patience is a time, in tenths of the staleness target.
 type patience int
 
+func (p patience) of(target time.Duration) time.Duration { return target / 10 * time.Duration(p) }
+
 const (
 	// keepForSibling covers the moment in which a region's relays change places.
 	keepForSibling patience = 1
@@ -79,7 +81,7 @@ func (c *Copy) expireRegions(now time.Duration) {
 		switch {
 		case region.session != nil:
 		case region.keep > 0:
-			region.keep, region.expires = 0, now+c.options.Target/10*time.Duration(region.keep)
+			region.keep, region.expires = 0, now+region.keep.of(c.options.Target)
 		case now >= region.expires:
 			c.removeRegion(region)
 		}

@@ -24,6 +24,7 @@ type sources struct {
 
 	// route is the site that the region should import from, or "".
 	route steady[string]
+	diversion
 	// standIn is whether the preferred relay has left the importing to us.
 	standIn steady[bool]
 	// hears is whether the origin offers this relay the partition. deaf: it offers it only to our sibling.
@@ -114,7 +115,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	offers := func(peer *Peer) bool { return !peer.local() && peer.offered().feeds.has(c.id) }
 	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
 	view := route.View{
-		Age: c.roughAge(now), Source: c.route.value,
+		Age: c.roughAge(now), Source: c.route.value, Loads: c.node.traffic.loads, Diverted: c.divertedTo,
 		CatchingUp: c.importing && (current == nil || !current.receiver.Drained),
 	}
 	for _, peer := range peers {
@@ -130,6 +131,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	}
 	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now))
 	c.imported = c.imported || c.importing
+	c.divert(now, choice.Relief)
 
 	source := first(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
 	switch {

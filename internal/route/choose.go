@@ -38,12 +38,17 @@ type View struct {
 	// Source is the last choice that was taken. CatchingUp says that it has yet to send all that it holds.
 	Source     string
 	CatchingUp bool
+	// Loads is by site. Diverted is an earlier Relief that the relay has taken up, or "".
+	Loads    map[string]Load
+	Diverted string
 }
 
 // Choice is a site to import from, or "" for none. It is to be taken once it has stood for Wait.
 type Choice struct {
 	Site string
 	Wait time.Duration
+	// Relief, if set, is a site to divert the partition to, because its source is slow.
+	Relief string
 }
 
 // Choose says where a region should take a partition from. Ask again as the view changes.
@@ -51,7 +56,7 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
 	site := c.best()
-	return Choice{Site: site, Wait: c.wait(site)}
+	return Choice{Site: site, Wait: c.wait(site), Relief: c.relief()}
 }
 
 type chooser struct {
@@ -63,6 +68,9 @@ type chooser struct {
 }
 
 func (c *chooser) best() string {
+	if c.offers(c.Diverted) {
+		return c.Diverted
+	}
 	planned, place := c.path[c.self], slices.Index(c.rank, c.self)
 	var site string
 	if planned != fromOrigin {
