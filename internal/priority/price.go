@@ -14,6 +14,8 @@ type price struct {
 	// lag and wait are sums over the rows sent in their turn since the last change.
 	lag, wait tick
 	changed   tick
+	// miss is the error that the last change found.
+	miss float32
 }
 
 const (
@@ -21,6 +23,8 @@ const (
 	steerEvery = ticksInTarget / 160
 	// steerGain is the part of the error that one change corrects.
 	steerGain = 0.5
+	// damping answers the error's own change. Lag builds up, so without it a poor first price swings for minutes.
+	damping = 3
 )
 
 func (p *price) known() bool { return p.value > 0 }
@@ -33,7 +37,8 @@ func (p *price) steer(now, born, turn tick) {
 	p.wait += max(now, turn) - born + 1
 	if now-p.changed >= steerEvery {
 		miss := within(float32(p.lag)/float32(p.wait), -1, 1)
-		p.start(now, p.value*float32(math.Exp(steerGain*float64(miss))))
+		p.start(now, p.value*float32(math.Exp(float64(steerGain*miss+damping*(miss-p.miss)))))
+		p.miss = miss
 	}
 }
 
