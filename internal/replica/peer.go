@@ -29,6 +29,7 @@ type Peer struct {
 	opened time.Duration
 	closed atomic.Bool
 	offer  atomic.Pointer[offer] // the remote's
+	heard  atomic.Int64          // when its last frame came
 
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
@@ -120,6 +121,7 @@ func (p *Peer) sentAt(ping uint64) time.Duration {
 }
 
 func (p *Peer) receiveHeader(now time.Duration, frame *wire.Frame) error {
+	p.heard.Store(int64(now))
 	if frame.Offer != nil {
 		p.offer.Store(offerFrom(frame.Offer))
 	}

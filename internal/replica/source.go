@@ -120,7 +120,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	}
 	for _, peer := range peers {
 		if offers(peer) {
-			view.Offers = append(view.Offers, c.offerBy(peer))
+			view.Offers = append(view.Offers, c.offerBy(now, peer))
 		}
 	}
 	c.hears = slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.remote.Role == Origin && offers(peer) })
@@ -136,7 +136,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	source := first(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
 	switch {
 	case source != nil:
-		c.hops = min(c.offerBy(source).Hops+1, route.MaxHops)
+		c.hops = min(c.offerBy(now, source).Hops+1, route.MaxHops)
 	case c.hops != 1: // but the origin's silence may be only an election
 		c.hops = route.MaxHops
 	}
@@ -157,10 +157,11 @@ func (c *Copy) roughAge(now time.Duration) time.Duration {
 	return now - max(c.asOf(), now-100*c.options.Target)
 }
 
-func (c *Copy) offerBy(peer *Peer) route.Offer {
+func (c *Copy) offerBy(now time.Duration, peer *Peer) route.Offer {
 	offer := peer.offered()
 	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
-	return route.Offer{Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age}
+	silence := now - time.Duration(peer.heard.Load())
+	return route.Offer{Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age, Silence: silence}
 }
 
 // offerOnward adds what a relay imports to its node's next offer.

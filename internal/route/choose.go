@@ -17,6 +17,10 @@ const (
 	settle = time.Second
 	// stagger separates stand-ins, so that the next in rank sees the offer of the one before.
 	stagger = 1500 * time.Millisecond
+	// hush is the silence, of over two pings, after which a neighbour is passed over.
+	hush = 1200 * time.Millisecond
+	// handover is how long the first stand-in waits for a dead relay's sibling to make the same offer.
+	handover = 200 * time.Millisecond
 	// election is how long a region that feeds others waits for the origin to offer again.
 	election = 3 * time.Second
 	// reconnect is how long a region that starts, or comes back, waits for its
@@ -29,6 +33,8 @@ type Offer struct {
 	Site string
 	Hops int           // that its rows have made from the origin
 	Age  time.Duration // of its frontier, roughly
+	// Silence is the time since the site was last heard.
+	Silence time.Duration
 }
 
 // View is what a relay knows about one partition.
@@ -55,6 +61,7 @@ type Choice struct {
 func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
+	c.passOverSilent()
 	site := c.best()
 	return Choice{Site: site, Wait: c.wait(site), Relief: c.relief()}
 }
@@ -65,6 +72,17 @@ type chooser struct {
 	self int
 	path path
 	rank []int
+}
+
+// passOverSilent does not wait for a silent neighbour's connection to time out, if
+// the origin is still heard. That is only for a region with no backlog: it has no
+// bases to lose by a needless move, and a stall is most of its staleness.
+func (c *chooser) passOverSilent() {
+	silent := func(o Offer) bool { return o.Silence > hush }
+	originHeard := slices.ContainsFunc(c.Offers, func(o Offer) bool { return o.Site == c.Origin && !silent(o) })
+	if originHeard && !c.backlogged() && slices.ContainsFunc(c.Offers, silent) {
+		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent)
+	}
 }
 
 func (c *chooser) best() string {
@@ -165,7 +183,10 @@ func (c *chooser) wait(site string) time.Duration {
 		wait = settle // its source may be the one that we have just lost
 	}
 	if site == c.Origin && site != planned {
-		wait += stagger * time.Duration(slices.Index(c.rank, c.self))
+		place := time.Duration(slices.Index(c.rank, c.self))
+		if wait += stagger * place; c.Source != "" && !c.backlogged() {
+			wait -= stagger - handover
+		}
 	}
 	return wait
 }
