@@ -23,6 +23,8 @@ type Partition struct {
 	Mended int
 
 	planner *priority.Planner
+	// history is what a relay has passed on of its receivers' lookups.
+	history *priority.History
 	account account
 	// overdue is a version from about a target ago; see Settle.
 	overdue row.Version
@@ -33,7 +35,7 @@ type Partition struct {
 
 // NewPartition wraps a set of rows. What its feeds keep is charged to memory.
 func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priority.Planner, memory *Memory) *Partition {
-	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, account: account{memory: memory}}
+	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, history: planner.NewHistory(), account: account{memory: memory}}
 	p.bases.account = &p.account
 	memory.partitions.Add(1)
 	p.Settle(0)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/frontier"
+	"github.com/larkfeed/freshet/internal/priority"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/wire"
 )
@@ -53,7 +54,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
 	f.catchUp(now, theirs)
 	f.requeue(now)
-	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops()}
+	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
 	f.sender = &Sender{
 		feed:      f,
 		outbox:    []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
@@ -105,6 +106,10 @@ func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) e
 // Now and then a range holds several rows. All get the credit: sending a cold
 // row early costs next to nothing, while a hot one that seems unread costs much.
 func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, count float32) (key row.Key, known bool) {
+	return s.eachRead(id, keys, func(ref priority.Ref, ticket priority.Ticket) { s.feed.queue.Read(now, ref, ticket, count) })
+}
+
+func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref, priority.Ticket)) (key row.Key, known bool) {
 	const mostRows = 4
 	table := s.feed.partition.Rows.Existing(id)
 	if table == nil || id.Dense() {
@@ -113,7 +118,7 @@ func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, cou
 	rows := 0
 	for slot := range table.Scan(keys.Keys()) {
 		ticket, _ := s.feed.backlog.find(refOf(table, slot))
-		s.feed.queue.Read(now, refOf(table, slot), ticket, count)
+		visit(refOf(table, slot), ticket)
 		if key, rows = table.Row(slot).Key, rows+1; rows == mostRows {
 			break
 		}

@@ -12,10 +12,8 @@ type rates struct{ writes, reads float32 }
 // assume a skew, or that reads follow writes, or that often-trained rows move
 // less. It finds out, as in Robbins's empirical Bayes.
 type forecast struct {
-	writes *meter // the partition's
-	reads  meter  // this receiver's, on the clock of listened
-	// lastRead is when a report last came, and deaf the time before that without any.
-	lastRead, deaf tick
+	writes  *meter // the partition's
+	History        // this receiver's
 
 	cohorts [levels * levels * stepClasses]cohort
 	updated tick
@@ -25,31 +23,31 @@ const (
 	updateEvery = ticksInTarget / 40
 	// cohortMemory is how many targets it takes for a cohort's past to fade.
 	cohortMemory = 1.5
-	// After so long without a report, the receiver is cut off or not serving.
-	// That says nothing of its rows, so their read rates stand still.
-	silence = ticksInTarget / 10
 )
 
 func newForecast(writes *meter) forecast { return forecast{writes: writes, updated: longAgo} }
-
-// heard reports whether the receiver has ever reported a read.
-func (f *forecast) heard() bool { return f.reads.started }
-
-// listened is a clock that stops during silences.
-func (f *forecast) listened(now tick) tick { return min(now, f.lastRead+silence) - f.deaf }
 
 // read takes in lookups of a row. row is nil unless it is waiting.
 func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 	if !f.heard() {
 		f.updated = longAgo
 	}
-	f.deaf, f.lastRead = now-f.listened(now), now
-	f.reads.add(f.listened(now), ref, count)
+	f.add(now, ref, count)
 	if row == nil {
 		return
 	}
 	if row.reads = f.reads.get(ref); row.cohort != noCohort {
 		f.cohorts[row.cohort].reads.events += float64(count)
+	}
+}
+
+// recall takes in a row's lookups over a span before now. They say nothing of its cohort.
+func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span tick) {
+	if f.reads.recall(f.hear(now), ref, count, span) {
+		f.updated = longAgo
+	}
+	if row != nil {
+		row.reads = f.reads.get(ref)
 	}
 }
 

@@ -108,18 +108,33 @@ func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 }
 
 func (q *scheduler) Read(now time.Duration, ref Ref, ticket Ticket, count float32) {
-	q.advance(now)
-	if !q.forecast.heard() {
-		q.price = price{} // it was set while write rates stood in for read rates
-	}
-	var row *waiting
-	if ticket != NoTicket && q.turns.holds(ticket) {
-		row = q.row(ticket)
-	}
+	row := q.listen(now, ticket)
 	q.forecast.read(q.now, ref, row, within(count, 0, mostEvents))
 	if row != nil && q.deadlines.holds(ticket) {
 		q.schedule(ticket, row)
 	}
+}
+
+func (q *scheduler) Heard() bool { return q.forecast.heard() }
+
+func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {
+	row := q.listen(now, ticket)
+	q.forecast.recall(q.now, ref, row, within(count, 1, 1e9), tick(within(span*ticksInTarget, shortestWindow/4, longestWindow)))
+	if row != nil && q.deadlines.holds(ticket) {
+		q.schedule(ticket, row)
+	}
+}
+
+// listen prepares for news of a row's lookups, and returns the row if it is waiting.
+func (q *scheduler) listen(now time.Duration, ticket Ticket) *waiting {
+	q.advance(now)
+	if !q.forecast.heard() {
+		q.price = price{} // it was set while write rates stood in for read rates
+	}
+	if ticket == NoTicket || !q.turns.holds(ticket) {
+		return nil
+	}
+	return q.row(ticket)
 }
 
 func (q *scheduler) Remove(ticket Ticket) {

@@ -123,6 +123,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		c.chooseImport(now, peers)
 		c.expireRegions(now)
 		c.reportLookups(now)
+		c.recallLookups(now)
 		c.offerOnward(now, next)
 	case Host:
 		c.observe(now)

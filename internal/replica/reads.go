@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larkfeed/freshet/internal/prefetch"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/tally"
@@ -12,9 +14,9 @@ import (
 
 // lookups carries counts of lookups toward the feed that crosses into the region.
 type lookups struct {
-	sampler    *tally.Sampler // a host's; has its own lock
-	tally      *tally.Tally   // a relay's
-	nextReport time.Duration  // Tick's own
+	sampler                *tally.Sampler // a host's; has its own lock
+	tally                  *tally.Tally   // a relay's
+	nextReport, nextRecall time.Duration  // Tick's own
 }
 
 const (
@@ -25,6 +27,8 @@ const (
 	reportedRows     = 16
 	reportShare      = 0.08
 	reportedRowBytes = 4
+	// recallShare is what a history may take.
+	recallShare = 0.5
 	// leastSamples is what a host may keep however small its partition.
 	leastSamples = 512
 )
@@ -37,6 +41,10 @@ func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads
 	table := row.Table(report.Table)
 	if out.region == nil && !c.importing {
 		return // the host has told our sibling too
+	}
+	if report.Span != 0 {
+		out.sender.HandleRecall(now, report)
+		return
 	}
 	var firsts []row.Key
 	for keys := range tally.Counts(report) {
@@ -51,6 +59,7 @@ func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads
 		done++
 		if key, known := out.sender.HandleRead(now, table, keys, count); known && c.importing {
 			c.tally.Add(table, key, count)
+			c.partition.Remember(now, table, key, count)
 		}
 	}
 }
@@ -69,6 +78,20 @@ func (c *Copy) reportLookups(now time.Duration) {
 	}
 	c.tally.SetLimit(int(limit))
 	postReports(listeners, c.tally.Report(c.prefixBits))
+}
+
+// recallLookups tells a new source what the region has read, on part of the way back.
+func (c *Copy) recallLookups(now time.Duration) {
+	in := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+	if in == nil || now < c.nextRecall || in.peer.reportRate() == 0 {
+		return
+	}
+	reports := in.receiver.Recall(now, c.prefixBits)
+	postReports([]*inbound{in}, reports)
+	for _, report := range reports {
+		seconds := float64(proto.Size(report)) / (in.peer.reportRate() * recallShare)
+		c.nextRecall = max(c.nextRecall, now) + time.Duration(seconds*float64(time.Second))
+	}
 }
 
 // reportSamples passes a host's samples on to its relays. It is called without

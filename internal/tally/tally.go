@@ -96,6 +96,15 @@ func (t *Tally) Report(prefixBits func(row.Table) int) []*wire.Reads {
 	return packed.reports
 }
 
+// Pack makes messages of one table's counts, which come in order of key.
+func Pack(table row.Table, prefixBits func(row.Table) int, counts iter.Seq2[row.Key, float32]) []*wire.Reads {
+	packed := packer{prefixBits: prefixBits}
+	for key, count := range counts {
+		packed.add(name{table, key}, count)
+	}
+	return packed.reports
+}
+
 // packer makes messages of rows that come in order.
 type packer struct {
 	prefixBits func(row.Table) int

@@ -673,7 +673,9 @@ type Start struct {
 	// The sender may lack tombstones up to this version.
 	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Every drop that the sender knows of. One that learns of another ends its sessions.
-	Drops         []*Drop `protobuf:"bytes,3,rep,name=drops,proto3" json:"drops,omitempty"`
+	Drops []*Drop `protobuf:"bytes,3,rep,name=drops,proto3" json:"drops,omitempty"`
+	// The sender knows nothing of what the receiver reads.
+	WantsHistory  bool `protobuf:"varint,4,opt,name=wants_history,json=wantsHistory,proto3" json:"wants_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *Start) GetDrops() []*Drop {
 		return x.Drops
 	}
 	return nil
+}
+
+func (x *Start) GetWantsHistory() bool {
+	if x != nil {
+		return x.WantsHistory
+	}
+	return false
 }
 
 // Drop says that all of a table's rows were deleted at a version.
@@ -1476,9 +1485,11 @@ type Reads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Rows are named by their keys' leading `bits` bits, each less the one before.
-	Bits          uint32   `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
-	PrefixGaps    []uint64 `protobuf:"varint,3,rep,packed,name=prefix_gaps,json=prefixGaps,proto3" json:"prefix_gaps,omitempty"`
-	Counts        []uint32 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Bits       uint32   `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	PrefixGaps []uint64 `protobuf:"varint,3,rep,packed,name=prefix_gaps,json=prefixGaps,proto3" json:"prefix_gaps,omitempty"`
+	Counts     []uint32 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// If set, these are all the lookups of so many staleness targets, in answer to wants_history.
+	Span          float32 `protobuf:"fixed32,5,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1550,13 @@ func (x *Reads) GetCounts() []uint32 {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *Reads) GetSpan() float32 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
 }
 
 // Question asks a relay about one row, for an operator.
@@ -1943,11 +1961,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
 	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\r\n" +
-	"\vUnsubscribe\"g\n" +
+	"\vUnsubscribe\"\x8c\x01\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
-	"\x05drops\x18\x03 \x03(\v2\x12.freshet.wire.DropR\x05drops\"6\n" +
+	"\x05drops\x18\x03 \x03(\v2\x12.freshet.wire.DropR\x05drops\x12#\n" +
+	"\rwants_history\x18\x04 \x01(\bR\fwantsHistory\"6\n" +
 	"\x04Drop\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x05\n" +
@@ -1999,13 +2018,14 @@ const file_wire_proto_rawDesc = "" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
 	"\brestored\x18\a \x01(\bR\brestored\"\t\n" +
-	"\aAudited\"j\n" +
+	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x1f\n" +
 	"\vprefix_gaps\x18\x03 \x03(\x04R\n" +
 	"prefixGaps\x12\x16\n" +
-	"\x06counts\x18\x04 \x03(\rR\x06counts\"2\n" +
+	"\x06counts\x18\x04 \x03(\rR\x06counts\x12\x12\n" +
+	"\x04span\x18\x05 \x01(\x02R\x04span\"2\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\"y\n" +

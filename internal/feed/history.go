@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/priority"
+	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/tally"
+	"github.com/larkfeed/freshet/internal/wire"
+)
+
+// A new leader, or a region that stands in for another, knows nothing of what its
+// receiver reads. It says so in its Start, and the receiver goes once through its own history.
+
+// recalledRows is about how many rows one message of a recall covers.
+const recalledRows = 2 << 10
+
+// recall is a receiver's place in its history.
+type recall struct {
+	wanted bool
+	table  int
+	keys   row.Range
+}
+
+// Remember adds lookups of a row to the partition's history.
+func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count float32) {
+	if table := p.Rows.Existing(id); table != nil {
+		if slot, present := table.Find(key); present {
+			p.history.Add(now, refOf(table, slot), count)
+		}
+	}
+}
+
+// Recall returns the next part of the history, which may be empty, if the sender has asked for it.
+func (r *Receiver) Recall(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
+	at, history, tables := &r.recall, r.partition.history, r.partition.Rows.Tables()
+	span := history.Span(now)
+	if at.wanted = at.wanted && span > 0 && at.table < len(tables); !at.wanted {
+		return nil
+	}
+	table := tables[at.table]
+	if at.keys.Prefix == 0 {
+		at.keys.Bits = row.RangeBits(table.Len(), recalledRows)
+	}
+	reports := tally.Pack(table.ID(), prefixBits, func(yield func(row.Key, float32) bool) {
+		for slot := range table.Scan(at.keys.Keys()) {
+			count := math.Round(float64(span * history.Rate(now, refOf(table, slot))))
+			if count > 0 && !yield(table.Row(slot).Key, float32(count)) {
+				return
+			}
+		}
+	})
+	for _, report := range reports {
+		report.Span = span
+	}
+	if at.keys.Prefix++; !at.keys.Valid() {
+		at.table, at.keys = at.table+1, row.Range{}
+	}
+	return reports
+}
+
+// HandleRecall takes in part of the receiver's history.
+func (s *Sender) HandleRecall(now time.Duration, report *wire.Reads) {
+	listener, listens := s.feed.queue.(priority.Listener)
+	if !listens {
+		return
+	}
+	for keys, count := range tally.Counts(report) {
+		s.eachRead(row.Table(report.Table), keys, func(ref priority.Ref, ticket priority.Ticket) {
+			listener.Recall(now, ref, ticket, count, report.Span)
+		})
+	}
+}
+
+func (f *Feed) wantsHistory() bool {
+	listener, listens := f.queue.(priority.Listener)
+	return listens && !listener.Heard()
+}
