@@ -27,8 +27,11 @@ func (o *offer) message() *wire.Offer {
 }
 
 func (o *offer) equal(other *offer) bool {
-	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hears, other.hears) &&
-		bytes.Equal(o.hops, other.hops) && slices.Equal(o.ages, other.ages)
+	return o.sameRoutes(other) && slices.Equal(o.ages, other.ages)
+}
+
+func (o *offer) sameRoutes(other *offer) bool {
+	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hears, other.hears) && bytes.Equal(o.hops, other.hops)
 }
 
 // imports reports whether the node brings a partition into its region.

@@ -107,7 +107,7 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 			frame.Report, p.nextReport = report, t.now+reportEvery
 		}
 	}
-	if p.lacksOffer() {
+	if p.lacksRoutes() || frame.Ping != 0 && p.lacksAges() {
 		p.offerSent = p.node.offer.Load()
 		frame.Offer = p.offerSent.message()
 	}
@@ -122,13 +122,18 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 func (p *Peer) tick(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now >= p.nextPing || p.lacksOffer() {
+	if now >= p.nextPing || p.lacksRoutes() {
 		p.wake()
 	}
 }
 
-// lacksOffer is never true of a host, which takes rows from its relays whatever they offer.
-func (p *Peer) lacksOffer() bool { return p.remote.Role != Host && p.offerSent != p.node.offer.Load() }
+// lacksRoutes is never true of a host, which takes rows from its relays whatever they offer.
+func (p *Peer) lacksRoutes() bool {
+	return p.remote.Role != Host && (p.offerSent == nil || !p.offerSent.sameRoutes(p.node.offer.Load()))
+}
+
+// lacksAges can wait for a ping: a packet of its own would cost an acknowledgement on a link that may be full.
+func (p *Peer) lacksAges() bool { return p.remote.Role == Relay && p.offerSent != p.node.offer.Load() }
 
 // Weight returns how many partitions are waiting to send.
 func (p *Peer) Weight() int {
