@@ -124,3 +124,38 @@ func TestImportanceOutranksDistance(t *testing.T) {
 		t.Errorf("order %v, want row 2 first", order)
 	}
 }
+
+// A queue that is told the receiver's history must do about as well as one that has heard every report.
+func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
+	t.Parallel()
+	after := func(takeover, recall bool) float64 {
+		trial := newTrial(reference("unrelated", func(w *workload) { w.unrelated, w.budget = true, 0.7 }), Priority, 10_000, 1)
+		for trial.second < 1800 {
+			trial.advance(true, false)
+		}
+		history := trial.queue.(*scheduler).forecast.History
+		history.planner = trial.planner
+		if takeover {
+			trial.queue = trial.planner.NewQueue(Priority)
+		}
+		for slot, row := range trial.rows {
+			ticket, ref := NoTicket, Ref{Slot: uint32(slot)}
+			if row.waiting {
+				ticket = Ticket(slot)
+				trial.put(slot)
+			}
+			if span := history.Span(trial.now()); recall && history.Rate(trial.now(), ref) > 0 {
+				trial.queue.(Listener).Recall(trial.now(), ref, ticket, span*history.Rate(trial.now(), ref), span)
+			}
+		}
+		for trial.second < 3000 {
+			trial.advance(true, true)
+		}
+		return trial.stale / trial.reading
+	}
+	heard, relearnt, recalled := after(false, false), after(true, false), after(true, true)
+	t.Log(heard, relearnt, recalled)
+	if recalled-heard > (relearnt-heard)/2 {
+		t.Errorf("mean staleness is %.1f s with no takeover, %.1f after one, and %.1f with a recall", heard, relearnt, recalled)
+	}
+}
