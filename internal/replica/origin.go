@@ -157,6 +157,9 @@ func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 			region := c.regionFor(delivery.Region, row.Version(delivery.Frontier))
 			region.feed.ApplyDeliveries(now, delivery.Rows)
 			region.noted = row.Version(delivery.Frontier)
+			if len(delivery.Rows) > 0 {
+				region.fed = now
+			}
 		}
 	}
 }
@@ -172,9 +175,18 @@ func (c *Copy) Warm(now time.Duration) bool {
 }
 
 func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {
+	var latest time.Duration
+	for _, region := range c.regions {
+		if region.session != nil {
+			region.fed = now
+		}
+		latest = max(latest, region.fed)
+	}
+	// If another region feeds one, our belief about that would only grow wrong. But
+	// the feed last used is kept: whichever region comes next will need its bases.
 	for _, peer := range peers {
-		if region := c.region(peer.remote.Site); region != nil && region.session == nil && peer.offered().detours(c.id) {
-			c.removeRegion(region) // another region feeds it, so our belief would only grow wrong
+		if region := c.region(peer.remote.Site); region != nil && region.fed < latest && peer.offered().detours(c.id) {
+			c.removeRegion(region)
 		}
 	}
 	if c.leading && now >= c.nextNote {

@@ -20,6 +20,8 @@ type regionFeed struct {
 	noteDue bool
 	// trackedFrom: the feed has seen every change above this version.
 	trackedFrom row.Version
+	// fed is when it last had a session, here or on the leader.
+	fed time.Duration
 
 	// On a relay: how long to keep the feed without a session, and when that runs out.
 	keep    patience
@@ -57,21 +59,21 @@ func (c *Copy) regionFor(site string, frontier row.Version) *regionFeed {
 		return region
 	}
 	distance := func(other row.Version) row.Version { return max(other, frontier) - min(other, frontier) }
-	var nearest *feed.Feed
+	var nearest *regionFeed
 	best := distance(c.partition.Rows.Frontier)
 	for _, other := range c.regions {
-		if d := distance(other.feed.Frontier()); d < best {
-			nearest, best = other.feed, d
+		if d := distance(other.feed.Frontier()); d < best || d == best && nearest != nil && other.fed > nearest.fed {
+			nearest, best = other, d
 		}
 	}
 	region := c.addRegion(site, c.options)
 	if nearest != nil {
-		region.feed.Imitate(nearest)
+		region.feed.Imitate(nearest.feed)
 	}
 	return region
 }
 
-func (c *Copy) removeRegion(region *regionFeed) {
+func (c *contents) removeRegion(region *regionFeed) {
 	region.feed.Close()
 	c.regions = without(c.regions, region)
 }

@@ -82,15 +82,20 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 }
 
 func (c *contents) loadBacklogs(now time.Duration, r *bufio.Reader) error {
+	unsaved := slices.Clone(c.regions)
 	for {
 		var backlog wire.Backlog
 		switch err := protodelim.UnmarshalFrom(r, &backlog); {
 		case err == io.EOF:
+			for _, region := range unsaved {
+				c.removeRegion(region) // another region fed it, whose feed is the better guess
+			}
 			return nil
 		case err != nil:
 			return fmt.Errorf("read a partition's backlog: %w", err)
 		}
 		if region := c.region(backlog.Region); region != nil {
+			unsaved = without(unsaved, region)
 			region.trackedFrom = row.Version(backlog.TrackedFrom)
 			if err := region.feed.LoadBacklog(backlog.Entries); err != nil {
 				return fmt.Errorf("read a partition's backlog: %w", err)

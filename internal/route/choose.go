@@ -121,8 +121,10 @@ func (c *chooser) spareEgress(place int) string {
 	}
 	// A region that comes back catches up from its stand-in before it takes over again.
 	standIns := slices.DeleteFunc(slices.Clone(c.rank[place+1:]), func(r int) bool { return c.path[r] == fromOrigin })
+	// Ages need not show what it lacks: a frontier stands still while its oldest row waits.
+	level := c.Source == c.Origin || !c.CatchingUp && slices.ContainsFunc(c.Offers, func(o Offer) bool { return o.Site == c.Source && c.firstHand(o) })
 	site := c.first(standIns, func(o Offer) bool {
-		return c.firstHand(o) && (o.Age+c.Target/10 < c.Age || o.Site == c.Source && c.CatchingUp)
+		return c.firstHand(o) && (o.Age+c.Target/10 < c.Age || !level)
 	})
 	if site != "" || c.path[c.self] == fromOrigin || c.Source == c.Origin {
 		return site
