@@ -9,7 +9,7 @@ import (
 // In tenths of the staleness target:
 const (
 	// A move costs bases and read rates, so a better site must have been in sight for divertAfter.
-	divertAfter patience = 2
+	divertAfter patience = 1
 	// divertEvery spaces a relay's moves, so that one shows in the ages before the next.
 	divertEvery patience = 1
 	// After divertFor the planned link is tried again, since only load shows whether it is still slow.
@@ -28,27 +28,38 @@ type diversion struct {
 
 // traffic is what a relay's copies share in choosing their routes. It is Tick's own.
 type traffic struct {
-	// loads is by site, as of the last tick; counted is this tick's so far.
+	// loads is by sending node, as of the last tick; counted is this tick's so far.
 	loads, counted map[string]route.Load
-	nextDiversion  time.Duration
+	// slowUntil is by the nodes that were left for being slow. With its load gone, one would look fast.
+	slowUntil     map[string]time.Duration
+	nextDiversion time.Duration
 }
 
 func (t *traffic) beginTick() { t.loads, t.counted = t.counted, map[string]route.Load{} }
 
-// divert counts the copy in its source's load, and takes up the route's advice when it has stood.
-func (c *Copy) divert(now time.Duration, relief string) {
-	shared, target := &c.node.traffic, c.options.Target
-	if c.importing {
-		load := shared.counted[c.route.value]
-		shared.counted[c.route.value] = route.Load{Partitions: load.Partitions + 1, Oldest: max(load.Oldest, c.roughAge(now))}
+func (t *traffic) loadOf(now time.Duration, sender string) route.Load {
+	if now < t.slowUntil[sender] {
+		return route.Load{Oldest: forever}
 	}
+	return t.loads[sender]
+}
+
+// divert counts the copy in its sender's load, and takes up the route's advice once that has stood.
+func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
 	if now >= c.divertedEnd {
 		c.divertedTo = ""
 	}
-	wanted := c.importing && relief != ""
-	if c.relief.follow(now, wanted, max(divertAfter.of(target), reconnection)) && wanted && now >= shared.nextDiversion {
+	shared, target := &c.node.traffic, c.options.Target
+	stood := c.relief.follow(now, c.importing && relief != "", max(divertAfter.of(target), reconnection))
+	if current == nil {
+		return
+	}
+	sender := current.peer.remote.Name
+	load := shared.counted[sender]
+	shared.counted[sender] = route.Load{Partitions: load.Partitions + 1, Oldest: max(load.Oldest, c.roughAge(now))}
+	if stood && relief != "" && now >= shared.nextDiversion {
 		c.log.Info("going round a slow link", "from", c.route.value, "to", relief)
 		c.diversion = diversion{divertedTo: relief, divertedEnd: now + divertFor.of(target)}
-		shared.nextDiversion = now + divertEvery.of(target)
+		shared.slowUntil[sender], shared.nextDiversion = c.divertedEnd, now+divertEvery.of(target)
 	}
 }

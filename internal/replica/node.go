@@ -101,6 +101,7 @@ func New(options Options) *Node {
 	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&offer{})
+	n.traffic.slowUntil = map[string]time.Duration{}
 	return n
 }
 

@@ -115,7 +115,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	offers := func(peer *Peer) bool { return !peer.local() && peer.offered().feeds.has(c.id) }
 	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
 	view := route.View{
-		Age: c.roughAge(now), Source: c.route.value, Loads: c.node.traffic.loads, Diverted: c.divertedTo,
+		Age: c.roughAge(now), Source: c.route.value, Diverted: c.divertedTo,
 		CatchingUp: c.importing && (current == nil || !current.receiver.Drained),
 	}
 	for _, peer := range peers {
@@ -131,7 +131,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	}
 	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now))
 	c.imported = c.imported || c.importing
-	c.divert(now, choice.Relief)
+	c.divert(now, current, choice.Relief)
 
 	source := first(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
 	switch {
@@ -160,8 +160,10 @@ func (c *Copy) roughAge(now time.Duration) time.Duration {
 func (c *Copy) offerBy(now time.Duration, peer *Peer) route.Offer {
 	offer := peer.offered()
 	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
-	silence := now - time.Duration(peer.heard.Load())
-	return route.Offer{Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age, Silence: silence}
+	return route.Offer{
+		Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age,
+		Silence: now - time.Duration(peer.heard.Load()), Load: c.node.traffic.loadOf(now, peer.remote.Name),
+	}
 }
 
 // offerOnward adds what a relay imports to its node's next offer.

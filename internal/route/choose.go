@@ -35,6 +35,7 @@ type Offer struct {
 	Age  time.Duration // of its frontier, roughly
 	// Silence is the time since the site was last heard.
 	Silence time.Duration
+	Load    Load
 }
 
 // View is what a relay knows about one partition.
@@ -44,8 +45,7 @@ type View struct {
 	// Source is the last choice that was taken. CatchingUp says that it has yet to send all that it holds.
 	Source     string
 	CatchingUp bool
-	// Loads is by site. Diverted is an earlier Relief that the relay has taken up, or "".
-	Loads    map[string]Load
+	// Diverted is an earlier Relief that the relay has taken up, or "".
 	Diverted string
 }
 

@@ -1,11 +1,15 @@
 package route
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // A link may be up, and yet carry far less than its budget. A relay cannot see
 // its speed, but it can see that what comes by it is older than what comes by others.
 
-// Load is what a relay imports from one site.
+// Load is what a relay imports from one node.
 type Load struct {
 	Partitions int
 	Oldest     time.Duration // the age of the oldest frontier
@@ -18,24 +22,31 @@ type Load struct {
 func (c *chooser) relief() (site string) {
 	var better time.Duration
 	switch {
-	case c.Age > c.Target*6/5:
+	case c.Age > c.Target*9/8:
 		better = c.Target
-	case c.backlogged():
-		better = c.Target / 10
+	case c.backlogged() && c.Diverted == "": // one that has just moved has a backlog wherever it is
+		better = c.Age / 4
 	default:
 		return ""
 	}
-	load := func(site string) float64 {
-		return float64(c.Loads[site].Partitions+1) / c.Regions[c.self].Inbound[site]
-	}
+	least := math.Inf(1)
 	for _, o := range c.Offers {
 		// Rows that are fresher than ours have not come from us, so this makes no loop.
-		usable := o.Site != c.Source && max(o.Age, c.Loads[o.Site].Oldest) < better && (o.Site != c.Origin || c.Egress == 0)
-		if usable && (site == "" || load(o.Site) < load(site)) {
-			site = o.Site
+		usable := o.Site != c.Source && max(o.Age, o.Load.Oldest) < better && (o.Site != c.Origin || c.Egress == 0)
+		if load := float64(o.Load.Partitions+1) / c.share(o.Site); usable && load < least {
+			site, least = o.Site, load
 		}
 	}
 	return site
+}
+
+// share returns the bits a second that each node of a site has for this region.
+func (c *chooser) share(site string) float64 {
+	senders := c.Nodes
+	if i := slices.IndexFunc(c.Regions, func(r Region) bool { return r.Name == site }); i >= 0 {
+		senders = c.Regions[i].Relays
+	}
+	return c.Regions[c.self].Inbound[site] / float64(senders)
 }
 
 func (c *chooser) backlogged() bool { return c.Age > c.Target/4 }

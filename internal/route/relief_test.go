@@ -37,8 +37,11 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		p, _ := through(plan)
 		view := View{
 			Age: c.own, Source: "r0",
-			Offers: []Offer{{Site: origin}, {Site: "r0", Hops: 1, Age: c.offered}, {Site: "r2", Hops: 2, Age: c.offered}},
-			Loads:  map[string]Load{"r0": {3, c.own}, origin: {4, c.fromOrigin}, "r2": {3, c.fromR2}},
+			Offers: []Offer{
+				{Site: origin, Load: Load{2, c.fromOrigin}},
+				{Site: "r0", Hops: 1, Age: c.offered, Load: Load{3, c.own}},
+				{Site: "r2", Hops: 2, Age: c.offered, Load: Load{3, c.fromR2}},
+			},
 		}
 		if choice := plan.Choose("r1", p, view); choice.Relief != c.want || choice.Site != "r0" {
 			t.Errorf("%s: %+v, want relief from %q", name, choice, c.want)
