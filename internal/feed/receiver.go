@@ -54,6 +54,9 @@ func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
 	return &Receiver{partition: p, tables: len(request.Tables), promised: p.Rows.Frontier}, request
 }
 
+// Started reports whether the sender has accepted the session.
+func (r *Receiver) Started() bool { return r.started }
+
 // Shuns reports whether other must not run beside r.
 //
 // A sender that has dropped tombstones that we lack deletes by absence, in its

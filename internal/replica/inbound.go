@@ -30,7 +30,7 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	}
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.partition.Subscribe()
-	request.Preferred = c.preferred()
+	request.Preferred = c.preferred() && slices.ContainsFunc(c.inbound, func(in *inbound) bool { return c.isOurRelay(in.peer) })
 	if age := c.age(now, c.partition.Rows.Frontier); age != UnknownAge {
 		request.AgeMs = uint64(age/time.Millisecond) + 1
 	}

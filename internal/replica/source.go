@@ -32,8 +32,6 @@ type sources struct {
 	deaf  steady[bool]
 	// importing is whether this relay brings the partition into the region.
 	importing bool
-	// imported is whether it ever has.
-	imported bool
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
 	hops int
 	// offeredAge is renewed once a second, or on a great fall, so that the node's offer seldom changes.
@@ -96,13 +94,20 @@ func (c *Copy) refill(now time.Duration) {
 }
 
 // fillingLocally reports whether the region may yet have rows that this relay lacks.
-func (c *Copy) fillingLocally(now time.Duration) bool {
+//
+// One that was cut off must be level with its sibling before it takes over from it, as
+// after a start. Or the sender would drop its bases, and send again what the region has.
+func (c *Copy) fillingLocally(now time.Duration, current *inbound) bool {
+	fed := current != nil && current.receiver.Started()
+	if !fed && slices.ContainsFunc(c.inbound, func(in *inbound) bool { return c.isOurRelay(in.peer) && !in.receiver.Drained }) {
+		return true
+	}
 	if c.restored {
 		return false
 	}
 	gathered := now-c.started >= gather
 	for _, in := range c.inbound {
-		if in.peer.local() && !in.receiver.Drained && (in.peer.remote.Role == Host || !c.imported) {
+		if in.peer.remote.Role == Host && !in.receiver.Drained {
 			return true
 		}
 		gathered = gathered || in.receiver.Restored
@@ -129,11 +134,10 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	if site != view.Source && c.preferred() {
 		c.log.Info("route changed", "from", view.Source, "to", site)
 	}
-	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now))
-	c.imported = c.imported || c.importing
+	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now, current))
 	c.divert(now, current, choice.Relief)
 
-	source := first(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
+	source := c.freshest(peers, func(peer *Peer) bool { return peer.remote.Site == site && offers(peer) })
 	switch {
 	case source != nil:
 		c.hops = min(c.offerBy(now, source).Hops+1, route.MaxHops)
@@ -150,6 +154,16 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	if c.importing && source != nil {
 		c.subscribe(now, source)
 	}
+}
+
+// freshest matters when a region's relays cannot see each other: both offer, but only one is fed.
+func (c *Copy) freshest(peers []*Peer, usable func(*Peer) bool) (best *Peer) {
+	for _, peer := range peers {
+		if usable(peer) && (best == nil || at(peer.offered().ages, c.id) < at(best.offered().ages, c.id)) {
+			best = peer
+		}
+	}
+	return best
 }
 
 // roughAge is the frontier's age. All that are unknown, or very great, are equal.

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/wire"
 )
 
 // silence is how long an end waits for a frame before it hangs up.
@@ -21,10 +24,15 @@ type network struct {
 	rate, localRate float64
 	// crossed counts the bytes that left the training site.
 	crossed int
+	// rowBytesTo counts, for each node, the bytes of rows that it took in from other sites.
+	rowBytesTo map[string]int
 }
 
 func newNetwork(random *rand.Rand) network {
-	return network{cuts: map[[2]string]int{}, rate: pick(random, 1500.0, 3000, 20_000), localRate: pick(random, 30_000, math.Inf(1))}
+	return network{
+		cuts: map[[2]string]int{}, rowBytesTo: map[string]int{},
+		rate: pick(random, 1500.0, 3000, 20_000), localRate: pick(random, 30_000, math.Inf(1)),
+	}
 }
 
 type connection struct {
@@ -141,6 +149,9 @@ func (w *world) deliver(c *connection, i, most int) {
 			w.hangUp(c, i, false)
 			return
 		}
+		if from.node.Site != to.node.Site {
+			w.rowBytesTo[to.node.Name] += rowBytes(next.bytes)
+		}
 		if err := to.peer.Receive(w.clock(to.node), next.bytes); err != nil {
 			w.fatalf("%s: %v", to.node.Name, err)
 		}
@@ -149,6 +160,15 @@ func (w *world) deliver(c *connection, i, most int) {
 	if w.now-to.heard > silence && (from.credit >= 0 || from.peer == nil || w.blocked(from.node, to.node) || w.now-to.heard > 4*silence) {
 		w.hangUp(c, i, true)
 	}
+}
+
+func rowBytes(encoded []byte) (bytes int) {
+	var frame wire.Frame
+	_ = proto.Unmarshal(encoded, &frame) // Receive reports a malformed one
+	for _, message := range frame.Messages {
+		bytes += len(message.GetRows().GetBlock())
+	}
+	return bytes
 }
 
 // hangUp closes one end. Some of what it sent may still arrive.

@@ -67,6 +67,28 @@ func TestLostRelaysAreRefilledFromAHost(t *testing.T) {
 	})
 }
 
+func TestARelayThatWasCutOffCatchesUpFromItsSibling(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		const relay, outage = "east-relay-0", 8 * target
+		for _, other := range w.nodes {
+			w.cutFor([2]string{relay, other.Name}, outage)
+			w.cutFor([2]string{other.Name, relay}, outage)
+		}
+		w.run(target)
+		clear(w.rowBytesTo)
+		w.publish(w.rows)
+		w.run(outage - target - step)
+		// Its sibling is the slower to answer.
+		w.cutFor([2]string{relay, "east-relay-1"}, time.Second)
+		w.cutFor([2]string{"east-relay-1", relay}, time.Second)
+		w.run(3 * time.Second)
+		w.converge()
+		if crossed := w.rowBytesTo[relay]; crossed > 0 {
+			w.fatalf("%d bytes of rows crossed to it, which its sibling had", crossed)
+		}
+	})
+}
+
 func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
 	eachLoaded(t, func(w *world) {
 		w.cutFor([2]string{home, "east"}, bound)
