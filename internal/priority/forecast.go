@@ -17,21 +17,23 @@ type forecast struct {
 
 	cohorts [levels * levels * stepClasses]cohort
 	updated tick
+	// informed: read rates are in use. Until then, and while a history is coming in, write rates stand in.
+	informed   bool
+	recallEnds tick
 }
 
 const (
 	updateEvery = ticksInTarget / 40
 	// cohortMemory is how many targets it takes for a cohort's past to fade.
 	cohortMemory = 1.5
+	// recallPause is the silence after which a history is taken to be complete.
+	recallPause = ticksInTarget / 100
 )
 
 func newForecast(writes *meter) forecast { return forecast{writes: writes, updated: longAgo} }
 
 // read takes in lookups of a row. row is nil unless it is waiting.
 func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
-	if !f.heard() {
-		f.updated = longAgo
-	}
 	f.add(now, ref, count)
 	if row == nil {
 		return
@@ -43,9 +45,8 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 
 // recall takes in a row's lookups over a span before now. They say nothing of its cohort.
 func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span tick) {
-	if f.reads.recall(f.hear(now), ref, count, span) {
-		f.updated = longAgo
-	}
+	f.reads.recall(f.hear(now), ref, count, span)
+	f.recallEnds = now + recallPause
 	if row != nil {
 		row.reads = f.reads.get(ref)
 	}
@@ -75,7 +76,7 @@ func (f *forecast) rates(now tick, row *waiting) rates {
 	if writeLevel != busy {
 		r.writes = f.cohorts[row.cohort].writes.rate
 	}
-	if !f.heard() {
+	if !f.informed {
 		r.reads = r.writes
 	} else if readLevel != busy {
 		r.reads = f.cohorts[row.cohort].reads.rate
@@ -95,6 +96,17 @@ func (f *forecast) enrol(now tick, row *waiting, id cohortID) {
 	}
 }
 
+// inform reports whether read rates have just come into use, or gone out of it. The cohorts then begin again.
+func (f *forecast) inform(now tick) (changed bool) {
+	if informed := f.heard() && now >= f.recallEnds; informed != f.informed {
+		f.informed, f.updated, changed = informed, longAgo, true
+		for i := range f.cohorts {
+			f.cohorts[i].reads = evidence{}
+		}
+	}
+	return changed
+}
+
 // update works out the cohorts' rates, if it is time to. It must come before
 // the first call of rates. keep is how much of the past still counts.
 func (f *forecast) update(now tick) (keep float64, updated bool) {
@@ -103,7 +115,7 @@ func (f *forecast) update(now tick) (keep float64, updated bool) {
 	}
 	keep = 1 / (1 + float64(min(now-f.updated, ticksInTarget).targets())/cohortMemory)
 	f.updated = now
-	listening := f.heard() && now-f.lastRead < silence
+	listening := f.informed && now-f.lastRead < silence
 	writeHistory, readHistory := f.writes.history(now), f.reads.history(f.listened(now))
 	for id := range levels * levels {
 		plain := rates{writes: countOfLevel[id/levels] / writeHistory, reads: countOfLevel[id%levels] / readHistory}

@@ -94,17 +94,14 @@ func (m *meter) add(now tick, ref Ref, count float32) {
 	*w = newWindow(opened, events+count)
 }
 
-// recall takes in events that were counted elsewhere, over a span. A row keeps a higher rate of
-// its own. It reports whether the meter's history, which all rows without events share, grew by half.
-func (m *meter) recall(now tick, ref Ref, count float32, span tick) (grew bool) {
+// recall takes in events that were counted elsewhere, over a span. A row keeps a higher rate of its own.
+func (m *meter) recall(now tick, ref Ref, count float32, span tick) {
 	w := m.window(now, ref)
-	grew = 2*span > 3*(now-m.start)
 	m.start = min(m.start, now-span)
 	if rate := count / span.targets(); rate > m.rate(now, *w) {
 		keep := min(span, max(shortestWindow, tick(float32(span)*eventsInWindow/count)))
 		*w = newWindow(now-keep, rate*keep.targets())
 	}
-	return grew
 }
 
 // get returns a row's window, which is good until the next add or restart.

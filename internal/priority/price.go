@@ -1,6 +1,9 @@
 package priority
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // price is the index at which a row's turn comes. It is steered so that turns
 // come exactly as fast as the link can take them.
@@ -24,7 +27,7 @@ const (
 	// steerGain is the part of the error that one change corrects.
 	steerGain = 0.5
 	// damping answers the error's own change. Lag builds up, so without it a poor first price swings for minutes.
-	damping = 3
+	damping = 1.5
 )
 
 func (p *price) known() bool { return p.value > 0 }
@@ -43,3 +46,18 @@ func (p *price) steer(now, born, turn tick) {
 }
 
 func bounded(value float32) float32 { return within(value, 1e-20, 1e20) }
+
+// guessPrice samples the backlog. Its rows have not been worth sending so
+// far, so the price that they waited under is near the highest of their indexes.
+func (q *scheduler) guessPrice(oldest *waiting) float32 {
+	const probes = 512
+	worth := func(row *waiting) float32 { return q.index(row).at((q.now - q.born(row) + 1).targets()) }
+	sample := []float32{worth(oldest)}
+	for ticket := Ticket(0); ticket < q.end; ticket += q.end/probes + 1 {
+		if q.deadlines.holds(ticket) {
+			sample = append(sample, worth(q.row(ticket)))
+		}
+	}
+	slices.Sort(sample)
+	return sample[len(sample)*97/100]
+}

@@ -20,6 +20,7 @@ type scheduler struct {
 
 	rows      paged.Array[waiting] // by ticket
 	count     int
+	end       Ticket // above every ticket that is waiting
 	deadlines deadlines
 	turns     wheel
 	shelves   shelves
@@ -80,7 +81,7 @@ func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 	row, bytes := q.row(ticket), uint32(max(1, item.Bytes))
 	born := min(q.now, max(q.planner.tick(item.Born), q.now-oldestBirth))
 	if !q.turns.holds(ticket) {
-		q.count++
+		q.count, q.end = q.count+1, max(q.end, ticket+1)
 		*row = waiting{Ref: item.Ref, born: uint32(born), bytes: bytes, cohort: noCohort}
 		row.move(item)
 		row.step = q.norms.of(row).stepClass(row.drift)
@@ -128,9 +129,6 @@ func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, spa
 // listen prepares for news of a row's lookups, and returns the row if it is waiting.
 func (q *scheduler) listen(now time.Duration, ticket Ticket) *waiting {
 	q.advance(now)
-	if !q.forecast.heard() {
-		q.price = price{} // it was set while write rates stood in for read rates
-	}
 	if ticket == NoTicket || !q.turns.holds(ticket) {
 		return nil
 	}
@@ -150,6 +148,7 @@ func (q *scheduler) Remove(ticket Ticket) {
 }
 
 func (q *scheduler) Trim(end Ticket) {
+	q.end = min(q.end, end)
 	q.rows.Trim(uint32(end))
 	q.turns.trim(end)
 	q.deadlines.trim(end)
@@ -176,7 +175,7 @@ func (q *scheduler) lookAhead(ticket Ticket) {
 
 func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool) {
 	q.advance(now)
-	if q.dormant() {
+	if q.forecast.inform(q.now) || q.dormant() {
 		q.price = price{}
 	}
 	q.lastPop = q.now
@@ -199,8 +198,7 @@ func (q *scheduler) choose(bytesInTick float32) Ticket {
 	ticket := q.deadlines.oldest()
 	oldest := q.row(ticket)
 	if !q.price.known() {
-		// The oldest row has not been worth sending so far, so its index is a fair first guess.
-		q.price.start(q.now, q.index(oldest).at((q.now - q.born(oldest) + 1).targets()))
+		q.price.start(q.now, q.guessPrice(oldest))
 	}
 	due := q.deadlines.claim(q.now, q.born(oldest), bytesInTick)
 	if !due {
