@@ -129,7 +129,7 @@ func TestImportanceOutranksDistance(t *testing.T) {
 func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 	t.Parallel()
 	after := func(takeover, recall bool) float64 {
-		trial := newTrial(reference("unrelated", func(w *workload) { w.unrelated, w.budget = true, 0.7 }), Priority, 10_000, 1)
+		trial := newTrial(reference("reference", nil), Priority, 30_000, 1)
 		for trial.second < 1800 {
 			trial.advance(true, false)
 		}
@@ -154,7 +154,6 @@ func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 		return trial.stale / trial.reading
 	}
 	heard, relearnt, recalled := after(false, false), after(true, false), after(true, true)
-	t.Log(heard, relearnt, recalled)
 	if recalled-heard > (relearnt-heard)/2 {
 		t.Errorf("mean staleness is %.1f s with no takeover, %.1f after one, and %.1f with a recall", heard, relearnt, recalled)
 	}

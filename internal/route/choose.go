@@ -19,8 +19,6 @@ const (
 	stagger = 1500 * time.Millisecond
 	// hush is the silence, of over two pings, after which a neighbour is passed over.
 	hush = 1200 * time.Millisecond
-	// handover is how long the first stand-in waits for a dead relay's sibling to make the same offer.
-	handover = 200 * time.Millisecond
 	// election is how long a region that feeds others waits for the origin to offer again.
 	election = 3 * time.Second
 	// reconnect is how long a region that starts, or comes back, waits for its
@@ -72,6 +70,8 @@ type chooser struct {
 	self int
 	path path
 	rank []int
+	// waited is the part of a stand-in's wait that its source's silence has already taken.
+	waited time.Duration
 }
 
 // passOverSilent does not wait for a silent neighbour's connection to time out, if
@@ -80,8 +80,12 @@ type chooser struct {
 func (c *chooser) passOverSilent() {
 	silent := func(o Offer) bool { return o.Silence > hush }
 	originHeard := slices.ContainsFunc(c.Offers, func(o Offer) bool { return o.Site == c.Origin && !silent(o) })
-	if originHeard && !c.backlogged() && slices.ContainsFunc(c.Offers, silent) {
-		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent)
+	if !originHeard || c.backlogged() || !slices.ContainsFunc(c.Offers, silent) {
+		return
+	}
+	offered := c.offers(c.Source)
+	if c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent); offered && !c.offers(c.Source) {
+		c.waited = hush
 	}
 }
 
@@ -185,10 +189,7 @@ func (c *chooser) wait(site string) time.Duration {
 		wait = settle // its source may be the one that we have just lost
 	}
 	if site == c.Origin && site != planned {
-		place := time.Duration(slices.Index(c.rank, c.self))
-		if wait += stagger * place; c.Source != "" && !c.backlogged() {
-			wait -= stagger - handover
-		}
+		wait += stagger*time.Duration(slices.Index(c.rank, c.self)) - c.waited
 	}
 	return wait
 }
