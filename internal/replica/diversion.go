@@ -10,56 +10,81 @@ import (
 const (
 	// A move costs bases and read rates, so a better site must have been in sight for divertAfter.
 	divertAfter patience = 1
-	// divertEvery spaces a relay's moves, so that one shows in the ages before the next.
-	divertEvery patience = 1
+	// Moves are spaced so that each shows in the ages, and all of a relay's partitions would take divertAll.
+	divertAll patience = 10
 	// After divertFor the planned link is tried again, since only load shows whether it is still slow.
 	divertFor patience = 30
 )
 
 // reconnection is how long timeouts and elections can make a sound link look slow, however short the target.
-const reconnection = 10 * time.Second
+const reconnection = 6 * time.Second
 
 // diversion is a copy's way round a slow link.
 type diversion struct {
 	relief      steady[bool]
 	divertedTo  string
 	divertedEnd time.Duration
+	// stalling compares the frontier's last two ages, taken divertAfter apart.
+	stalling       bool
+	lastAge, ageAt time.Duration
+}
+
+// loads is what a relay imports, by the name of each sending node and site.
+type loads struct {
+	nodes, sites map[string]route.Load
+	partitions   int
+}
+
+func (l *loads) add(sender Identity, age time.Duration) {
+	with := func(load route.Load) route.Load {
+		return route.Load{Partitions: load.Partitions + 1, Oldest: max(load.Oldest, age)}
+	}
+	if l.partitions++; l.partitions == 1 {
+		l.nodes, l.sites = map[string]route.Load{}, map[string]route.Load{}
+	}
+	l.nodes[sender.Name], l.sites[sender.Site] = with(l.nodes[sender.Name]), with(l.sites[sender.Site])
 }
 
 // traffic is what a relay's copies share in choosing their routes. It is Tick's own.
 type traffic struct {
-	// loads is by sending node, as of the last tick; counted is this tick's so far.
-	loads, counted map[string]route.Load
+	// last is as of the last tick, and counted is this tick's so far.
+	last, counted loads
 	// slowUntil is by the nodes that were left for being slow. With its load gone, one would look fast.
 	slowUntil     map[string]time.Duration
 	nextDiversion time.Duration
 }
 
-func (t *traffic) beginTick() { t.loads, t.counted = t.counted, map[string]route.Load{} }
+func (t *traffic) beginTick() { t.last, t.counted = t.counted, loads{} }
 
-func (t *traffic) loadOf(now time.Duration, sender string) route.Load {
-	if now < t.slowUntil[sender] {
+func (t *traffic) loadOf(now time.Duration, sender Identity) route.Load {
+	if now < t.slowUntil[sender.Name] {
 		return route.Load{Oldest: forever}
 	}
-	return t.loads[sender]
+	if load, used := t.last.nodes[sender.Name]; used {
+		return load
+	}
+	return route.Load{Oldest: t.last.sites[sender.Site].Oldest} // our sibling may be filling that node's share
 }
 
 // divert counts the copy in its sender's load, and takes up the route's advice once that has stood.
 func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
+	shared, target, age := &c.node.traffic, c.options.Target, c.roughAge(now)
+	standing := max(divertAfter.of(target), reconnection)
+	if now-c.ageAt >= standing {
+		c.stalling, c.lastAge, c.ageAt = age-c.lastAge > (now-c.ageAt)/2, age, now
+	}
 	if now >= c.divertedEnd {
 		c.divertedTo = ""
 	}
-	shared, target := &c.node.traffic, c.options.Target
-	stood := c.relief.follow(now, c.importing && relief != "", max(divertAfter.of(target), reconnection))
+	stood := c.relief.follow(now, c.importing && relief != "", standing)
 	if current == nil {
 		return
 	}
-	sender := current.peer.remote.Name
-	load := shared.counted[sender]
-	shared.counted[sender] = route.Load{Partitions: load.Partitions + 1, Oldest: max(load.Oldest, c.roughAge(now))}
+	shared.counted.add(current.peer.remote, age)
 	if stood && relief != "" && now >= shared.nextDiversion {
 		c.log.Info("going round a slow link", "from", c.route.value, "to", relief)
-		c.diversion = diversion{divertedTo: relief, divertedEnd: now + divertFor.of(target)}
-		shared.slowUntil[sender], shared.nextDiversion = c.divertedEnd, now+divertEvery.of(target)
+		c.relief, c.divertedTo, c.divertedEnd = steady[bool]{}, relief, now+divertFor.of(target)
+		shared.slowUntil[current.peer.remote.Name] = c.divertedEnd
+		shared.nextDiversion = now + divertAll.of(target)/time.Duration(max(shared.last.partitions, 10))
 	}
 }

@@ -120,7 +120,7 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	offers := func(peer *Peer) bool { return !peer.local() && peer.offered().feeds.has(c.id) }
 	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
 	view := route.View{
-		Age: c.roughAge(now), Source: c.route.value, Diverted: c.divertedTo,
+		Age: c.roughAge(now), Source: c.route.value, Stalling: c.stalling, Diverted: c.divertedTo,
 		CatchingUp: c.importing && (current == nil || !current.receiver.Drained),
 	}
 	for _, peer := range peers {
@@ -176,7 +176,7 @@ func (c *Copy) offerBy(now time.Duration, peer *Peer) route.Offer {
 	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
 	return route.Offer{
 		Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age,
-		Silence: now - time.Duration(peer.heard.Load()), Load: c.node.traffic.loadOf(now, peer.remote.Name),
+		Silence: now - time.Duration(peer.heard.Load()), Load: c.node.traffic.loadOf(now, peer.remote),
 	}
 }
 

@@ -43,6 +43,8 @@ type View struct {
 	// Source is the last choice that was taken. CatchingUp says that it has yet to send all that it holds.
 	Source     string
 	CatchingUp bool
+	// Stalling says that the frontier has lately moved at less than half the speed of time.
+	Stalling bool
 	// Diverted is an earlier Relief that the relay has taken up, or "".
 	Diverted string
 }

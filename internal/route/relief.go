@@ -9,7 +9,7 @@ import (
 // A link may be up, and yet carry far less than its budget. A relay cannot see
 // its speed, but it can see that what comes by it is older than what comes by others.
 
-// Load is what a relay imports from one node.
+// Load is what a relay imports from one node. If that is nothing, Oldest is of the node's whole site.
 type Load struct {
 	Partitions int
 	Oldest     time.Duration // the age of the oldest frontier
@@ -22,7 +22,7 @@ type Load struct {
 func (c *chooser) relief() (site string) {
 	var better time.Duration
 	switch {
-	case c.Age > c.Target*9/8:
+	case c.Age > c.Target*13/12 && c.Stalling: // if it is only late, a move to a full link loses more than it gains
 		better = c.Target
 	case c.backlogged() && c.Diverted == "": // one that has just moved has a backlog wherever it is
 		better = c.Age / 4

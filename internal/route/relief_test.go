@@ -36,7 +36,7 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		plan := NewPlan(mesh(4, c.egress, even))
 		p, _ := through(plan)
 		view := View{
-			Age: c.own, Source: "r0",
+			Age: c.own, Source: "r0", Stalling: true,
 			Offers: []Offer{
 				{Site: origin, Load: Load{2, c.fromOrigin}},
 				{Site: "r0", Hops: 1, Age: c.offered, Load: Load{3, c.own}},
@@ -45,6 +45,9 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		}
 		if choice := plan.Choose("r1", p, view); choice.Relief != c.want || choice.Site != "r0" {
 			t.Errorf("%s: %+v, want relief from %q", name, choice, c.want)
+		}
+		if view.Stalling = false; c.own == late && c.fromR2 == backlog && plan.Choose("r1", p, view).Relief != "" {
+			t.Errorf("%s: it left a link that was holding its own for one that is full", name)
 		}
 		if view.Diverted = "r2"; plan.Choose("r1", p, view).Site != "r2" {
 			t.Errorf("%s: a diversion was not followed", name)
