@@ -13,11 +13,11 @@ import (
 // A new leader, or a region that stands in for another, knows nothing of what its
 // receiver reads. It says so in its Start, and the receiver goes once through its own history.
 
-// recalledRows is about how many rows one message of a recall covers.
-const recalledRows = 2 << 10
+// historyRows is about how many rows one message of a history covers.
+const historyRows = 2 << 10
 
-// recall is a receiver's place in its history.
-type recall struct {
+// bookmark is a receiver's place in its history.
+type bookmark struct {
 	wanted bool
 	table  int
 	keys   row.Range
@@ -32,16 +32,16 @@ func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count
 	}
 }
 
-// Recall returns the next part of the history, which may be empty, if the sender has asked for it.
-func (r *Receiver) Recall(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
-	at, history, tables := &r.recall, r.partition.history, r.partition.Rows.Tables()
+// History returns the next part of the history, which may be empty, if the sender has asked for it.
+func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
+	at, history, tables := &r.told, r.partition.history, r.partition.Rows.Tables()
 	span := history.Span(now)
 	if at.wanted = at.wanted && span > 0 && at.table < len(tables); !at.wanted {
 		return nil
 	}
 	table := tables[at.table]
 	if at.keys.Prefix == 0 {
-		at.keys.Bits = row.RangeBits(table.Len(), recalledRows)
+		at.keys.Bits = row.RangeBits(table.Len(), historyRows)
 	}
 	reports := tally.Pack(table.ID(), prefixBits, func(yield func(row.Key, float32) bool) {
 		for slot := range table.Scan(at.keys.Keys()) {
@@ -60,8 +60,8 @@ func (r *Receiver) Recall(now time.Duration, prefixBits func(row.Table) int) []*
 	return reports
 }
 
-// HandleRecall takes in part of the receiver's history.
-func (s *Sender) HandleRecall(now time.Duration, report *wire.Reads) {
+// HandleHistory takes in part of the receiver's history.
+func (s *Sender) HandleHistory(now time.Duration, report *wire.Reads) {
 	listener, listens := s.feed.queue.(priority.Listener)
 	if !listens {
 		return

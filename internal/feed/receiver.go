@@ -32,7 +32,7 @@ type Receiver struct {
 	promised row.Version
 	applied  uint64
 	layer    assembly
-	recall   recall
+	told     bookmark
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -110,7 +110,7 @@ func (r *Receiver) start(start *wire.Start) error {
 		}
 	}
 	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
-	r.recall.wanted = start.WantsHistory
+	r.told.wanted = start.WantsHistory
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
 		return errors.New("a table arrived that the sender would not compare")

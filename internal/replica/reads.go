@@ -43,7 +43,7 @@ func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads
 		return // the host has told our sibling too
 	}
 	if report.Span != 0 {
-		out.sender.HandleRecall(now, report)
+		out.sender.HandleHistory(now, report)
 		return
 	}
 	var firsts []row.Key
@@ -86,7 +86,7 @@ func (c *Copy) recallLookups(now time.Duration) {
 	if in == nil || now < c.nextRecall || in.peer.reportRate() == 0 {
 		return
 	}
-	reports := in.receiver.Recall(now, c.prefixBits)
+	reports := in.receiver.History(now, c.prefixBits)
 	postReports([]*inbound{in}, reports)
 	for _, report := range reports {
 		seconds := float64(proto.Size(report)) / (in.peer.reportRate() * recallShare)
