@@ -23,8 +23,8 @@ const (
 	bond = Term + Term/100
 
 	// Kept is the part of its share that a relay needs no backing for, and never
-	// lends. It is enough to acknowledge a full link the other way.
-	Kept = 1.0 / 6
+	// lends. It is enough to acknowledge a little more than its share of the link the other way.
+	Kept = 1.0 / 10
 )
 
 type party uint8

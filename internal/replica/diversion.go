@@ -12,6 +12,8 @@ const (
 	divertAfter patience = 1
 	// Moves are spaced so that each shows in the ages, and all of a relay's partitions would take divertAll.
 	divertAll patience = 10
+	// A new sender dates the whole backlog at the frontier, which then stands still though the link is sound.
+	settling patience = 6
 	// After divertFor the planned link is tried again, since only load shows whether it is still slow.
 	divertFor patience = 30
 )
@@ -27,6 +29,9 @@ type diversion struct {
 	// stalling compares the frontier's last two ages, taken divertAfter apart.
 	stalling       bool
 	lastAge, ageAt time.Duration
+	// sender has fed the copy since senderSince.
+	sender      string
+	senderSince time.Duration
 }
 
 // loads is what a relay imports, by the name of each sending node and site.
@@ -71,7 +76,8 @@ func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
 	shared, target, age := &c.node.traffic, c.options.Target, c.roughAge(now)
 	standing := max(divertAfter.of(target), reconnection)
 	if now-c.ageAt >= standing {
-		c.stalling, c.lastAge, c.ageAt = age-c.lastAge > (now-c.ageAt)/2, age, now
+		c.stalling = age-c.lastAge > (now-c.ageAt)/2 && now-c.senderSince > settling.of(target)
+		c.lastAge, c.ageAt = age, now
 	}
 	if now >= c.divertedEnd {
 		c.divertedTo = ""
@@ -79,6 +85,9 @@ func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
 	stood := c.relief.follow(now, c.importing && relief != "", standing)
 	if current == nil {
 		return
+	}
+	if sender := current.peer.remote.Name; sender != c.sender {
+		c.sender, c.senderSince = sender, now
 	}
 	shared.counted.add(current.peer.remote, age)
 	if stood && relief != "" && now >= shared.nextDiversion {
