@@ -2,7 +2,6 @@ package port
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -126,7 +125,7 @@ type answered struct {
 }
 
 func (answered) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if secured, ok := conn.(*tls.Conn); ok {
+	if secured, ok := conn.(gathering); ok {
 		state := secured.ConnectionState()
 		return conn, caller{trust.Caller(&state)}, nil
 	}

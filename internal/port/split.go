@@ -82,7 +82,8 @@ func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn
 	config.ClientAuth = tls.VerifyClientCertIfGiven
 	// Whoever can do with HTTP/1.1 gets it, which leaves HTTP/2 to gRPC.
 	config.NextProtos = []string{"http/1.1", "h2"}
-	secured := tls.Server(conn, config)
+	below := &corked{Conn: conn}
+	secured := tls.Server(below, config)
 	if _, err := trust.Handshake(ctx, secured); err != nil {
 		if trust.Distrusted(err) {
 			p.guard.refused(conn.RemoteAddr().String(), err)
@@ -90,7 +91,7 @@ func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn
 		return nil, nil, err
 	}
 	if secured.ConnectionState().NegotiatedProtocol == "h2" {
-		return p.rpc, secured, nil
+		return p.rpc, gathering{secured, below}, nil
 	}
 	return p.web, secured, nil
 }
