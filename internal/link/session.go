@@ -129,12 +129,7 @@ func (s *session) use(turn budget.Turn) (more bool, err error) {
 	step := max(batch/turn.Unit, 1) * turn.Unit
 	for left := turn.Bytes; left > 0; left -= step {
 		want := min(left, step)
-		gather := want
-		if sealed := s.socket.outbox.Len(); s.socket.cipher != nil && sealed < want {
-			// On a thin link, choose rows a little early, so that two frames share a record.
-			gather = max(want, sealed+int(min(8<<10, turn.Rate/25)))
-		}
-		for s.socket.queued() < gather {
+		for s.socket.queued() < want {
 			if !s.queueFrame(turn.Rate) {
 				err := s.socket.sealAndFlush(want)
 				return s.socket.queued() > 0, err // sealing adds bytes
