@@ -18,5 +18,18 @@ A high quantile of hosts misses one late partition of 24. So it is the worst rel
 names, and then cuts and kills, and requires exactly the expected alerts at each step. It sees the conditions of 11 of the 16 come true, and does not wait out their delays.
 `MembersDiffer`, `RowsMended`, `BudgetExceeded`, `FeedMemoryFull` and `CertificateExpiring` have fired only in `promtool`.
 
+**A rehearsal in real time.** We followed [the guide](../docs/guide.md) in five sets of namespaces, each with its own systemd, and cut Europe off for 17 minutes.
+One Prometheus saw all sites, with the shipped intervals and delays. The trainer was idle; on a full link a region starts out older, and has less time.
+Looking every 10 seconds:
+
+| after | |
+|---|---|
+| 83 s | `RegionSilent` fires |
+| 679 s | `TargetMissed` |
+| 771 s | `BoundNear` |
+| 895 s | hosts refuse |
+| 946 s | `RowsUnserved` |
+| the mend | hosts answer within 10 s, and those alerts are gone within 30 |
+
 **Getting `promtool`.** Pinning it with the other Go tools would be neatest, but it took 12.5 minutes of CPU to fetch and build.
 Unpacking Debian's takes 5 seconds and no root.
