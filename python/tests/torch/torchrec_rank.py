@@ -3,6 +3,7 @@
 import sys
 from pathlib import Path
 
+import pytest
 import torch
 import torch.distributed as dist
 import torchrec
@@ -17,7 +18,14 @@ import freshet.torchrec
 
 ROWS = 200
 #: Each table's features. Two tables share one, and one table has two.
-BAGS = {"by_row": ["a", "b"], "by_table": ["c"], "copied": ["d"], "first_sharer": ["e"], "second_sharer": ["e"]}
+BAGS = {
+    "by_row": ["a", "b"],
+    "by_table": ["c"],
+    "copied": ["d"],
+    "first_sharer": ["e"],
+    "second_sharer": ["e"],
+    "by_column": ["f"],
+}
 #: With no table of its own, a rank's tracker would divide by zero in EMBEDDING mode.
 SEQUENCES = {"by_row": ["a", "b"], "by_table": ["c"], "first_sharer": ["e"]}
 
@@ -44,6 +52,7 @@ def shard(model):
     ways = {
         "by_row": sharding_plan.row_wise(compute_kernel="fused"),
         "by_table": sharding_plan.table_wise(rank=1, compute_kernel="fused"),
+        "by_column": sharding_plan.column_wise(ranks=[0, 1], compute_kernel="fused"),
         "copied": sharding_plan.data_parallel(),
         "first_sharer": sharding_plan.table_wise(rank=0, compute_kernel="fused"),
         "second_sharer": sharding_plan.table_wise(rank=1, compute_kernel="fused"),
@@ -81,11 +90,14 @@ def main(rank, kind, folder, origins):
     if not model.pooled:  # In this mode the tracker hands out rows as they were before they changed.
         sharded.init_torchrec_delta_tracker(DeltaTrackerConfig(TrackingMode.EMBEDDING, ["other", "freshet"]))
     optimizer = torch.optim.SGD(sharded.parameters(), lr=0.1)
-    tables = {name: name for name in model.tables} | {"tower": model.tower}
+    tables = {name: name for name in model.tables if name != "by_column"} | {"tower": model.tower}
     with (
         freshet.Publisher(origins, f"rank-{rank}") as publisher,
         freshet.torchrec.attach(publisher, sharded, tables, every=0) as mirror,
     ):
+        if model.pooled:
+            with pytest.raises(ValueError, match="no rank has whole rows"):
+                freshet.torchrec.attach(publisher, sharded, {"by_row": "by_column"})
         mirror.flush()
         sharded.load_state_dict(doubled(sharded.state_dict()))
         mirror.flush()
@@ -94,7 +106,8 @@ def main(rank, kind, folder, origins):
                 optimizer.zero_grad()
                 sharded(batch(model)).backward()
                 optimizer.step()
-    weights = {key.split(".")[-2]: gather(weight) for key, weight in model.sparse.state_dict().items()}
+    state = {key.split(".")[-2]: weight for key, weight in model.sparse.state_dict().items()}
+    weights = {name: gather(weight) for name, weight in state.items() if name in tables}
     torch.save(weights | {"tower": model.tower.state_dict()}, folder / f"{rank}.pt")
     dist.destroy_process_group()
 
