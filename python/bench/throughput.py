@@ -46,9 +46,15 @@ def measure(cluster: Cluster, format: Format, options: argparse.Namespace) -> No
             if not np.array_equal(reader.lookup(table, ids).weights(), served):
                 raise SystemExit("a lookup returned other rows than were published")
 
+    away = cluster.relays if options.origin_only else []
+    for relay in away:
+        relay.kill()
     with Publisher(cluster.origin_addresses, "bench", tls=cluster.credentials("trainer")) as publisher:
         timed(f"{table} publish", batches.size, publish)
-    with Reader(cluster.relay_addresses, tls=cluster.credentials("reader")) as reader:
+    for relay in away:
+        relay.start()
+    cluster.wait_until_ready()
+    with Reader(cluster.relay_addresses, tls=cluster.credentials("reader"), timeout=60) as reader:
         while not reader.lookup(table, batches.ravel()).found.all():
             time.sleep(0.5)
         timed(f"{table} lookup", batches.size, look_up)
@@ -66,6 +72,7 @@ def main() -> None:
     parser.add_argument("--dimension", type=int, default=128)
     parser.add_argument("--formats", nargs="+", default=["fp16", "bf16", "int8", "fp32"])
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--origin-only", action="store_true", help="feed the region only after the publishing")
     options = parser.parse_args()
     for name in options.formats:
         tables = [{"name": name, "format": name, "dimension": options.dimension}]
