@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Freshness for each byte**
 
 - [Counting wire bytes](counting-wire-bytes.md)
+- [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
 - [Which row goes next](priority-index.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
