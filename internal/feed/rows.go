@@ -17,6 +17,7 @@ type Scratch struct {
 	encoder coding.Encoder
 	chosen  []lack
 	changes []coding.Change
+	block   []byte
 }
 
 // appendRows takes a message's worth of rows off the queue, and appends a block for each table.
@@ -90,7 +91,8 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 		}
 	}
 	scratch.changes, scratch.encoder.Compress = changes, f.delta
-	rows := &wire.Rows{Table: uint64(table.ID()), Block: scratch.encoder.Append(nil, table.ID(), changes)}
+	scratch.block = scratch.encoder.Append(scratch.block[:0], table.ID(), changes)
+	rows := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clone(scratch.block)}
 	for _, entry := range chosen {
 		f.delivered(now, entry.ref, scope{}.holding(f.partition.row(entry.ref)))
 	}
