@@ -90,16 +90,6 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 	return nil, errMalformed
 }
 
-// Compare is Handle for digests, and changes nothing. It returns nil if Handle would have to, or would fail.
-func (r *Receiver) Compare(digests *wire.Digests) *wire.Differences {
-	table := r.partition.Rows.Existing(row.Table(digests.Table))
-	if !r.started || table == nil {
-		return nil
-	}
-	reply, _ := differences(table, digests) // Handle reports it
-	return reply
-}
-
 func (r *Receiver) start(start *wire.Start) error {
 	if start == nil || r.started || start.Horizon > start.Frontier {
 		return errMalformed

@@ -48,9 +48,6 @@ func (c *Copy) unsubscribe(in *inbound) {
 
 // handle takes one message from a peer. What belongs to no current session is ignored.
 func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
-	if message.GetDigests() != nil && c.compare(peer, message) {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || peer.closed.Load() {
@@ -77,21 +74,6 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			c.unsubscribe(in)
 		}
 	}
-}
-
-// compare answers digests beside lookups, since that only reads. It leaves all that is unusual to handle.
-func (c *Copy) compare(peer *Peer, message *wire.Message) (answered bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	in := c.inboundFrom(peer)
-	if c.closed || peer.closed.Load() || in == nil || in.number != message.Session {
-		return false
-	}
-	reply := in.receiver.Compare(message.GetDigests())
-	if reply != nil {
-		in.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
-	}
-	return reply != nil
 }
 
 func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation uint64, message *wire.Message) error {
