@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Cost**
 
 - [Huge pages only once they are full](a-hosts-memory.md)
+- [Overload costs lookups, not the host](a-host-under-overload.md)
 - [A host rests between its chores](chores-beside-lookups.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)

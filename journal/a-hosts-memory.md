@@ -13,4 +13,4 @@ full (`MADV_COLLAPSE`). That costs one more copy of each row when it is first st
 **What is left** beside the store's 1.10 is about 30 MB, whatever the shard: 15 MB of the program's file, which all processes on a machine share, and the
 runtime. So the target is met from about 700 MB up, and missed below: 1.22 at 256 MB. No design of the store would bring a shard of 128 MB within it.
 
-Sixteen lookups of 5,000 rows at once hold their answers in 16 buffers of 2 MB, which takes 1 GB to 1.18. We left that alone.
+Sixteen lookups of 5,000 rows at once hold their answers in 16 buffers of 2 MB, which took 1 GB to 1.18. With eight sizes of buffer for each power of two it is 1.17, still over.

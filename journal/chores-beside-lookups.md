@@ -41,4 +41,15 @@ We did not try a thread of low priority. It would hold locks that lookups need, 
 **What it costs.** While a host answers lookups, its chores get about an eighth of one core at first, however many it has. So that this can never
 make it stale, stints grow for as long as the chores do not run out: to half a core in about a minute. A host that is not answering is not held back.
 
+**Comparing under the read lock.** A catch-up begins with a comparison, which only reads, so we let it run beside lookups (25657ff).
+We could not show a gain, and took it out. The machines that we had by then were too noisy to tell 1.5 from 1.55:
+
+| | quiet p99, ms | applying | catching up | checkpoint |
+|---|---|---|---|---|
+| the write lock, on a machine of 32 cores | 1.15 | 2.21 | 1.64 | 1.46 |
+| the read lock, there | 1.93 | 3.66 | 2.08 | 1.44 |
+| the read lock, on one of 8 | 1.00 | 1.44 | 3.17 | 1.65 |
+
+In the last, the three rounds of catching up gave 0.94, 1.70 and 4.11. Four more runs on the large machine ran past their time limit and left no figures.
+
 **Not looked at:** a sweep of tombstones still holds the lock for 8,000 rows, a scan for a page of 1 MB, and a growing table for the making of one huge page.

@@ -59,5 +59,5 @@ In the rehearsal each host had one core for its tunnel, about 200,000 rows looke
 70 MB a second, from 1.15 GB to 2.75 GB in 20 s, while it used only 0.6 of a core. Its relays heard nothing from it for 4 s and dropped it.
 Its twin got its readers, and was dropped 9 s later. The records end about 10 s after that, with both still growing.
 
-The growth is about the rate of its answers, so they were probably queued behind a slow network; no profile was taken. A host does not limit the lookups
-that it has in progress. **That is not fixed.** It should refuse beyond some number, so that overload costs lookups and not the host.
+The growth is about the rate of its answers, so they were probably queued behind a slow network; no profile was taken. A host did not limit the lookups
+that it had in progress. [It does now](a-host-under-overload.md).

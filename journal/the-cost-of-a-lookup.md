@@ -20,5 +20,20 @@ Each line changed several things at once, so we cannot say what each was worth. 
 Holding several locks is safe because only lookups do it, and always in order of partition. The proof of freshness is still made after the reading,
 for every partition touched.
 
-**What is left,** in the profile before the last line: 44% reading rows, of which more than half is waiting for memory; 23% the kernel; and the rest gRPC and Go.
+## Asking for less at a time
+
+The profile's top line was then the prefetch instruction itself, at 23%. A row is five or six cache lines, so our guess was that a few rows filled the processor's queue.
+These builds took turns in one cluster (`--rivals`). The figures are million rows for each CPU second, in three rounds.
+
+| | batches of 100 | of 5,000 |
+|---|---|---|
+| Whole rows, 32 at a time | 1.50, 1.20, 1.31 | 2.11, 2.22, 2.09 |
+| The start of each of the 32, and then the whole of each | 1.51, 1.19, 1.25 | 2.17, 2.26, 2.09 |
+| The same for 128 | 1.43, 1.27, 1.32 | 2.28, 2.27, 2.24 |
+| **The start of all 128, and the whole of each just before it is read** (5492d7f) | 1.53, 1.31, 1.37 | 2.50, 2.22, 2.38 |
+| That, with eight times the collector's headroom | 1.52, 1.28, 1.44 | 2.55, 2.35, 2.32 |
+
+So it is worth 5 to 10%, and the collector next to nothing. With TLS, sending a write's records in one system call gave 1.40, 1.48 and 1.44 against 1.33, 1.41 and 1.36.
+
+**What is left,** in the profile before that change: 45% reading rows, of which more than half is waiting for memory; 22% the kernel; and the rest gRPC and Go.
 A protocol of our own might save a quarter. It would cost every user in another language their client, so we did not build it.

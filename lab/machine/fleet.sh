@@ -6,7 +6,8 @@
 #
 # The addresses are those of machines 0 to 8. Machine 0 has the origin, 1 to 4 each a region's
 # relays, 5 to 8 each a region's hosts, and 9 the traffic. START is a Unix time, at least
-# a minute ahead. Records go to FOLDER/records. freshet and freshet-lab must be on the PATH.
+# two minutes ahead: the model must be loaded by then. Records go to FOLDER/records, for
+# freshet-lab merge. freshet and freshet-lab must be on the PATH.
 # For TLS, set CERTS to the full path of a copy of what 'freshet-lab certs' made.
 set -eu
 machine=$1 scenario=$2 start=$3 folder=$4
