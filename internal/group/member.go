@@ -89,9 +89,9 @@ func (m *member) start(now time.Duration) {
 		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
 		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		// With one append on its way to a member, all that is proposed meanwhile shares the next,
-		// and its fsync. So the busier a group is, the less an entry costs.
-		MaxSizePerMsg: 8 << 20, MaxInflightMsgs: 1,
+		// One append travels while a member syncs another, and all that is proposed meanwhile
+		// shares the next. So the busier a group is, the less an entry costs.
+		MaxSizePerMsg: 2 << 20, MaxInflightMsgs: 2,
 		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
 	})
 	m.node.fail(err)
