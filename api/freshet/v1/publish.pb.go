@@ -565,7 +565,7 @@ func (x *WatchLeadersResponse) GetOrigins() []string {
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// At most 65,536, whose values come to at most 64 MiB.
+	// At most 65,536, whose values come to at most 64 MiB. Only one of a dense table.
 	Ids []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// Fail with UNAVAILABLE rather than ask another node.
 	LocalOnly     bool `protobuf:"varint,3,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
