@@ -57,8 +57,8 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 	c.SetCut("asia", c.Origins, false)
 	c.awaitExplanation(7, "asia is up to date")
 
-	// Most of a minute's worth of rows for so thin a link: most are waiting, and the questions must get past them.
-	c.must(c.SetBudget(c.ctx, "asia", tightBudget))
+	// Minutes' worth of rows for the thinnest link: most are waiting, and the questions must get past them.
+	c.must(c.SetBudget(c.ctx, "asia", 100e3))
 	batch := client.Batch{Table: "items"}
 	for number := range bulkRows {
 		batch.IDs = append(batch.IDs, idOf(number))
@@ -74,7 +74,10 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 		if told.Origin.Version != trainer.latest(rowName{"items", idOf(number)}).version {
 			t.Fatalf("the origin's version is wrong: %v", told)
 		}
-		if len(asia.Relays) < 2 || asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
+		if len(asia.Relays) < 2 {
+			t.Fatalf("a relay that is connected counts as silent: %v", told)
+		}
+		if asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
 			asia.DueIn.AsDuration() < 10*time.Minute-patience || asia.DueIn.AsDuration() > 10*time.Minute {
 			return fmt.Errorf("the row is not waiting: %v", told)
 		}

@@ -17,9 +17,9 @@ import (
 	"github.com/larkfeed/freshet/internal/wire"
 )
 
-// answerPatience is how long a relay may take to answer before it counts as silent.
+// answerPatience is how long a connected relay may take to answer.
 // On a thin link that is full, a question waits seconds behind the rows ahead of it.
-const answerPatience = 8 * time.Second
+const answerPatience = 25 * time.Second
 
 // Explain is part of the TableService.
 func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest) (*freshetv1.ExplainResponse, error) {

@@ -143,6 +143,9 @@ func (c *Copy) disconnect(peer *Peer) {
 	if in := c.inboundFrom(peer); in != nil {
 		c.closeInbound(in)
 	}
+	for _, inquiry := range c.inquiries {
+		inquiry.release(peer)
+	}
 	delete(c.retryAt, peer)
 }
 

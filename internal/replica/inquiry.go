@@ -15,9 +15,10 @@ type Inquiry struct {
 	// Own is what the asking copy would have answered.
 	Own *wire.Answer
 
-	copy    *Copy
-	number  uint64
-	relays  []string
+	copy   *Copy
+	number uint64
+	// awaited are the connections that were asked, and have neither answered nor broken.
+	awaited []*Peer
 	answers map[string]*wire.Answer
 	all     chan struct{}
 }
@@ -29,18 +30,22 @@ func (c *Copy) Inquire(now time.Duration, id row.Table, key row.Key, relays []st
 	question := &wire.Question{Table: uint64(id), Key: uint64(key)}
 	q := &Inquiry{
 		Own: c.describeRow(now, question), copy: c, number: c.node.sessions.Add(1),
-		relays: relays, answers: map[string]*wire.Answer{}, all: make(chan struct{}),
+		answers: map[string]*wire.Answer{}, all: make(chan struct{}),
 	}
 	c.inquiries = append(c.inquiries, q)
 	for _, peer := range c.node.connected() {
-		if slices.Contains(relays, peer.remote.Name) {
+		if peer.remote.Role == Relay && slices.Contains(relays, peer.remote.Name) {
+			q.awaited = append(q.awaited, peer)
 			peer.postIfRoom(session{c, peer, q.number}.address(&wire.Message{Body: &wire.Message_Question{Question: question}}))
 		}
+	}
+	if len(q.awaited) == 0 {
+		close(q.all)
 	}
 	return q
 }
 
-// Answered is closed once every relay has answered.
+// Answered is closed once every relay has answered, or is out of reach.
 func (q *Inquiry) Answered() <-chan struct{} { return q.all }
 
 // End returns the answers that have come, by relay.
@@ -58,13 +63,20 @@ func (c *Copy) answer(now time.Duration, asked session, question *wire.Question)
 }
 
 func (c *Copy) heard(peer *Peer, number uint64, answer *wire.Answer) {
-	name, q := peer.remote.Name, first(c.inquiries, func(q *Inquiry) bool { return q.number == number })
-	if q == nil || q.answers[name] != nil || !slices.Contains(q.relays, name) {
-		return
+	if q := first(c.inquiries, func(q *Inquiry) bool { return q.number == number }); q != nil && q.release(peer) {
+		q.answers[peer.remote.Name] = answer
 	}
-	if q.answers[name] = answer; len(q.answers) == len(q.relays) {
+}
+
+// release stops waiting for a peer, and reports whether it was awaited. The copy's lock is held.
+func (q *Inquiry) release(peer *Peer) bool {
+	if !slices.Contains(q.awaited, peer) {
+		return false
+	}
+	if q.awaited = without(q.awaited, peer); len(q.awaited) == 0 {
 		close(q.all)
 	}
+	return true
 }
 
 func (c *Copy) describeRow(now time.Duration, question *wire.Question) *wire.Answer {
