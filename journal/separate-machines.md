@@ -43,7 +43,7 @@ of one busy machine, with folders in memory:
 | 48 | 4,096 | 85 | 9.7, 9.0 µs |
 | 6 | 512 | 85 | 12.5, 14.8 µs |
 
-The cost follows the size of an entry more than the number of groups. It has not been removed:
+The cost follows the size of an entry more than the number of groups. [Part of it has since been removed](sharing-appends.md). The options seen then:
 
 - **Larger batches** need no change, and a trainer that publishes millions of rows a second has them. They were not tried on 24 machines,
   and they may cost the 100 ms.
