@@ -32,6 +32,10 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Which row goes next](priority-index.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
 - [Routes through other regions](routes.md)
+- [What losing a neighbour costs the others](losing-a-neighbour.md)
+- [Lending a relay's share](lending-a-relays-share.md)
+- [Going round a slow link](slow-links.md)
+- [Read rates after a failover](read-rates-after-a-failover.md)
 
 **Cost**
 

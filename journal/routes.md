@@ -8,8 +8,8 @@ that fails, and how a region comes back.
 
 Every relay works out the same plan from the configuration, by placing partitions one at a time where they
 add least to the sum of load²/budget. A controller that moves partitions by measured load was not built:
-it would need a place to run and messages across the links, and could itself fail. The price is that a
-link which is up but slower than its budget is not routed round.
+it would need a place to run and messages across the links, and could itself fail. Each relay
+[goes round a slow link](slow-links.md) by itself.
 
 The sum is over *shares* of links. "Partition modulo regions" looks even, but a leader may use only its
 groups' share of a link and a relay only its own. With 24 partitions in 6 groups it would send each group
@@ -49,10 +49,20 @@ had 5 minutes of warm-up.
 | the others' rise in that `storm` | 10% | **850%** | **160%** | |
 | the others' rise in that `cold-region` | 10% | **460%** | **96%** | |
 
-**The last two rows miss.** In a mesh the other regions get a quarter of their partitions through the one
-that fails. Those stand still for the 1.5 s that a stand-in waits, and after a cut for 4 s more until the
-silence is noticed; at speed 10 that is 55 model seconds. Their means over the whole run were 0.06 to 0.47 s,
-and the rise is large because the usual mean is so small. Noticing a cut fast enough would reroute on every hiccup.
+**The last two rows miss:** see [losing a neighbour](losing-a-neighbour.md).
 
-The shared egress only just meets its target. One order of rows has to serve four regions' different
-lookups, which is the likely cause, but that was not measured apart.
+## A shared egress
+
+It sits right on its target of 1.25 times `direct`. With a workload in which all regions read alike, it was 29.8 s against 27.4, or 1.09.
+So about 15% is the cost of one order of rows for four regions' different lookups, which is the best that one copy can do. The other 9% is probably
+four times the connections on one budget: more acknowledgements, and a longer wait for the end of each frame. Keeping relays' ages from the origin
+gave 27.98 s against 22.36, or 1.251, from 1.257. A later build gave 28.24 against 22.60, or 1.250.
+Passing on read reports a third as often was worse, at about 30 s.
+
+Under `chaos` it did not recover in time, and the logs showed why it was worse than `direct`. The origin dropped a region's feed once that region
+was fed by another, even when it was the only feed with bases. A restarted node invented feeds that its checkpoint lacked. And a returning region took
+a partition back without catching up whenever the frontier was standing still. With those mended (ae05a8f), a waiting row cost 94 to 108 bytes
+throughout, where it had cost up to 169, and a third of the lookups were served, not a fifth.
+
+**It still fails.** All regions share one copy's delays, so too few lookups are served. And in the run that we traced, one partition had four times the usual
+backlog when the others were done. It gets an equal share however far behind it is, so its shard refused in every region until the run ended. Giving it more was not tried.

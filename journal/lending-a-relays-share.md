@@ -1,0 +1,34 @@
+# Lending a relay's share
+
+**Problem.** Each relay had a fixed half of the links out of its region. With one cut off, its sibling did all the work on half the
+budget. In a mesh with no slack the other regions then refused, from ten minutes after the cut until the run ended.
+
+**Options.**
+
+| | why not |
+|---|---|
+| the sibling takes over after a timeout | it cannot tell dead from cut off, and both would send |
+| routes move the load elsewhere | the other links are full too, and half of this one still goes unused |
+| a majority of origin nodes vouch | the list of nodes may change, and two majorities then need not meet |
+| a partition's leader lends its share down the route | a region cut from the origin could pass nothing on |
+| **group 0's leader and the sibling vote** | |
+
+Only the last was built; [`loan`](../internal/loan/loan.go) has the argument. An owner needs either vote, so an election costs it
+nothing. Votes ride on pings, and only where regions have links to each other. The simulation checks at every step that a region's
+relays, paused ones too, may spend at most its budget. With voters bound for three quarters of a term it fails within 24 seeds.
+
+A relay keeps a tenth of its share without any vote. One that has lost both voters must still acknowledge what it imports.
+
+**Measured** with `lost-relay`: one relay is cut off for 30 minutes. One run each. At a scale of 0.25 a region's four links add up to the one of `direct`.
+
+| budget scale | fixed shares | with loans |
+|---|---|---|
+| 0.3 | 12 of 16 hosts refuse after 12 minutes | none refuses; the worst minute's mean rises by 12 s |
+| 0.25 | all 16 refuse | none refuses during the cut, but **10 do once the relay is back** |
+
+The last is a miss. A relay that takes over has no bases for the other regions and dates their whole backlog at their frontiers. A mesh with no slack
+can afford that once, but not twice. The scenario was first written at 0.25, and ships at 0.3. `uneven-mesh` failed in the same way at 0.5, where a cut leaves
+a region exactly one link's worth, and passes at 0.7.
+
+**A bug on the way.** A relay that had been cut off, but not restarted, took its partitions back at once, with a copy 30 minutes old.
+The senders believed it, dropped their bases, and sent again what the sibling had. It now draws level with its sibling first, on direct links too.

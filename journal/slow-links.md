@@ -1,0 +1,25 @@
+# Going round a slow link
+
+**Problem.** A link that is up but carries a twentieth of its budget kept its partitions. Between two regions, that made one refuse
+for 17 minutes. From the origin, it took a shard out in all four.
+
+**Choice.** Each relay decides alone, from ages that it has anyway ([relief.go](../internal/route/relief.go)). Measuring a link's speed was not tried:
+a backlog shows the same, and shows a slow link further upstream too. The relay moves a partition to a sender that keeps its own clearly fresher,
+and tries the plan again after three targets.
+
+At 128 MB, with the link narrow for 25 or 30 minutes; one run each. Hosts that refused, of 16, and the worst minute's mean staleness:
+
+| | between regions | from the origin |
+|---|---|---|
+| no diversion | 4; 900 s | 8; 459 s |
+| by the oldest frontier from each site (4bbb3a1) | 0; 26 s | 8; 455 s |
+| by each sending node, and never back to one just left (d690c0b) | 0; 36 s | 2; 132 s |
+| **and to a full link only if the frontier is stalling** (`slow-link`) | 0; 14 s | 0; 50 s |
+
+The stalest row in the last case was 838 s old, so the margin is thin. Each region takes its own copy from the origin, and that fills its link.
+
+**Wrong on the way.** A partition that had just moved was still old, so it moved again every 12 s, back to the slow link, which looked fast with nothing on it.
+An origin node from which a relay took nothing looked idle while it was feeding the sibling, and in a mesh with no slack the moves to it doubled the mean.
+And in such a mesh, moving a partition that is merely late loses more in bases than it gains.
+
+**Not done.** With a shared egress a relay never diverts to the origin, since a second copy would slow every region. So a slow link *from* the origin is not routed round there.
