@@ -14,7 +14,7 @@ import (
 // A partition is charged for the room that it has made, used or not, since that
 // is what is resident. Growth is charged at once, and the rest by [Partition.Settle].
 type Memory struct {
-	// Fixed is the limit. Zero makes that the size of the node's rows, or leastDefault if that is more.
+	// Fixed is the limit. Zero makes that twice the size of the node's rows, or leastDefault if that is more.
 	Fixed int64
 
 	used, rows, partitions atomic.Int64
@@ -40,7 +40,7 @@ func (m *Memory) Limit() int64 {
 	if m.Fixed > 0 {
 		return m.Fixed
 	}
-	return max(leastDefault, m.rows.Load())
+	return max(leastDefault, 2*m.rows.Load())
 }
 
 // Used returns the bytes now spent.
