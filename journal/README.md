@@ -49,6 +49,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 
+**Python**
+
+- [The Python client is NumPy and threads](the-python-client.md)
+- [Finding the rows that a training step moved](mirroring-a-model.md)
+- [What freshness is worth to a small recommender](an-online-recommender.md)
+
 **The lab**
 
 - [The lab's network](the-labs-network.md)
