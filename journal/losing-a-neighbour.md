@@ -27,3 +27,5 @@ session, and sending hot rows two ways, which would also spoil each sender's bas
 **The limit was wrong for a mesh.** The usual mean is 1 to 4 real milliseconds, less than one step of the budget, and with no
 fault the figure read +41% and -27%. In a mesh the two scenarios now limit the rise in seconds (9c7646c): 0.1 for `storm`,
 which the first row fails, and 0.15 for `cold-region`. On direct links a tenth is 2.2 s. As a share, the target is still missed.
+
+At d7dc0d1, with TLS, at 128 MB, they gave 0.050 and 0.094 s. `cold-region` has gained nothing: its connections close at once, so its stall was only ever the 1.5 s.
