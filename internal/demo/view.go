@@ -27,6 +27,8 @@ type meter struct {
 	mutex         sync.Mutex
 	partial       []byte // an unfinished line
 	latest, total tally
+	// reported is how much of its schedule the process has done.
+	reported time.Duration
 }
 
 func (m *meter) Write(text []byte) (int, error) {
@@ -43,6 +45,7 @@ func (m *meter) Write(text []byte) (int, error) {
 			return 0, err
 		}
 		m.total.add(m.latest)
+		m.reported += time.Second
 	}
 }
 
@@ -50,6 +53,16 @@ func (m *meter) read() (latest, total tally) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.latest, m.total
+}
+
+// pace describes a trainer. One that is late still reports whole seconds of its schedule, so its tally is no rate.
+func (m *meter) pace(elapsed time.Duration) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if late := elapsed - m.reported; late > 3*time.Second {
+		return fmt.Sprintf("waits for the origin, and is %s late. Readers count that as staleness", late.Round(time.Second))
+	}
+	return fmt.Sprintf("publishes %s rows a second, which is %.1f Mbit/s", humanize.Comma(int64(m.latest.Rows)), float64(m.latest.Rows*rowBytes*8)/1e6)
 }
 
 func (d *demo) printView(ctx context.Context) error {
@@ -61,9 +74,8 @@ func (d *demo) printView(ctx context.Context) error {
 	if d.Terminal {
 		view.WriteString(clearScreen)
 	}
-	trained, _ := d.trainer.read()
-	fmt.Fprintf(&view, "\nAfter %s: the trainer publishes %s rows a second, which is %.1f Mbit/s.\n\n",
-		time.Since(d.start).Round(time.Second), humanize.Comma(int64(trained.Rows)), float64(trained.Rows*rowBytes*8)/1e6)
+	elapsed := time.Since(d.start)
+	fmt.Fprintf(&view, "\nAfter %s: the trainer %s.\n\n", elapsed.Round(time.Second), d.trainer.pace(elapsed))
 	if err != nil {
 		fmt.Fprintln(&view, err)
 	} else {
