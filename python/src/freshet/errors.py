@@ -36,5 +36,15 @@ def passing(error: grpc.RpcError) -> bool:
     )
 
 
+def distrust(error: grpc.RpcError) -> str | None:
+    """Why the node's certificate was refused, if it was. gRPC tells that from an absent node only in words."""
+    details = error.details() or ""
+    if "CERTIFICATE_VERIFY_FAILED" in details:
+        return "not trusted (CERTIFICATE_VERIFY_FAILED): use current credentials from this cluster's `freshet certs`"
+    if "Hostname Verification" in details:
+        return "its certificate names another role: give a Publisher origin nodes, and a Reader relays"
+    return None
+
+
 def explain(error: grpc.RpcError) -> str:
-    return f"{error.details()} ({error.code().name})"
+    return distrust(error) or f"{error.details()} ({error.code().name})"

@@ -42,6 +42,13 @@ def test_nodes_of_another_role_or_authority_are_not_trusted(cluster, tmp_path):
         Reader(cluster.relay_addresses, tls=folder)
 
 
+def test_a_publisher_does_not_wait_for_nodes_that_it_cannot_trust(cluster, tmp_path):
+    with pytest.raises(FreshetError, match="give a Publisher origin nodes"):
+        Publisher(cluster.relay_addresses, "trainer", tls=cluster.credentials("trainer"))
+    with pytest.raises(FreshetError, match="not trusted"):
+        Publisher(cluster.origin_addresses, "trainer", tls=make_strangers(cluster, tmp_path) / "trainer")
+
+
 def test_the_folder_can_come_from_the_environment(cluster, monkeypatch, tmp_path):
     monkeypatch.setenv("FRESHET_TLS", str(cluster.credentials("reader")))
     Reader(cluster.relay_addresses).close()
