@@ -66,6 +66,7 @@ for why, tensors in {
     "id 3 of table users appears twice": {"users.weight": weights(2, 4), "users.ids": np.int64([3, 3])},
     "needs [ROWS 4]": {"users.weight": weights(2, 5)},
     "F64 cannot become": {"users.weight": np.zeros((2, 4))},
+    "tower.0.bias is F64": {"tower.0.bias": np.zeros(2)},
     "has no weights beside it": {"users.ids": np.int64([1])},
 }.items():
     freshet("import", packed, save("bad.safetensors", tensors), refusal=why)

@@ -24,6 +24,8 @@ type block struct {
 	// ids is nil if the rows are numbered from zero, as PyTorch's are.
 	ids   *safetensors.Tensor
 	layer uint64
+	// module is the tensors that weights stands for, if it is not itself in the file.
+	module []safetensors.Tensor
 
 	// These are worked out by fit.
 	format      client.Format
@@ -32,11 +34,7 @@ type block struct {
 
 // fit checks that the tensors' types and shapes suit the table.
 func (b *block) fit() error {
-	for format, name := range types {
-		if name == b.weights.Type {
-			b.format = format
-		}
-	}
+	b.format = formatOf(b.weights.Type)
 	if b.format == 0 || b.format == client.Int8 && b.table.Format != client.Int8 {
 		return fmt.Errorf("%s cannot become %s: save it as F32, F16 or BF16", b.weights.Type, b.table.Format)
 	}
@@ -80,8 +78,8 @@ func (c chunk) read() (rows client.Batch, err error) {
 		return rows, err
 	}
 	defer file.Close()
-	rows = client.Batch{Table: c.table.Name, Values: make([]byte, c.count*c.width)}
-	if _, err := file.ReadAt(rows.Values, c.weights.Offset+c.first*c.width); err != nil {
+	rows.Table = c.table.Name
+	if rows.Values, err = c.readValues(file); err != nil {
 		return rows, err
 	}
 	if rows.IDs, err = c.readIDs(file); err != nil {
@@ -95,6 +93,15 @@ func (c chunk) read() (rows client.Batch, err error) {
 		err = fmt.Errorf("%s: as %s, weight %d of id %d is %v: only finite weights can be published", c.weights.Name, c.table.Format, bad.Weight, rows.IDs[bad.Row], bad.Value)
 	}
 	return rows, err
+}
+
+func (c chunk) readValues(file io.ReaderAt) ([]byte, error) {
+	if c.module != nil {
+		return c.readModule(file)
+	}
+	values := make([]byte, c.count*c.width)
+	_, err := file.ReadAt(values, c.weights.Offset+c.first*c.width)
+	return values, err
 }
 
 func (c chunk) readIDs(file io.ReaderAt) ([]uint64, error) {

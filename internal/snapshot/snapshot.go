@@ -119,6 +119,16 @@ func idOf(table client.Table) row.Table {
 // types names the tensor type of each format. An int8 row is its fused bytes.
 var types = map[client.Format]string{client.FP32: "F32", client.FP16: "F16", client.BF16: "BF16", client.Int8: "U8"}
 
+// formatOf returns the format that a tensor type holds, or zero.
+func formatOf(tensorType string) client.Format {
+	for format, name := range types {
+		if name == tensorType {
+			return format
+		}
+	}
+	return 0
+}
+
 // elements returns how many of its tensor type a row of that many bytes has.
 func elements(format client.Format, bytes int) int64 {
 	return int64(bytes / (row.Format(format).Bytes(1) - row.Format(format).Bytes(0)))

@@ -78,6 +78,11 @@ func FuzzSource(f *testing.F) {
 		{Name: "items.weight", Type: "F16", Shape: []int64{1, 2}, Bytes: 4},
 		{Name: "tower.7", Type: "F32", Shape: []int64{1}, Bytes: 4},
 	}}.Encode(), "twelve bytes"...))
+	f.Add(append(safetensors.Header{Tensors: []safetensors.Tensor{
+		{Name: "tower.0.weight", Type: "BF16", Shape: []int64{2}, Bytes: 4},
+		{Name: "tower.0.bias", Type: "F32", Shape: []int64{1}, Bytes: 4},
+		{Name: "tower.count", Type: "I32", Shape: []int64{1}, Bytes: 4},
+	}}.Encode(), "twelve bytes"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		path := filepath.Join(t.TempDir(), "file")
 		if err := os.WriteFile(path, data, 0o600); err != nil {

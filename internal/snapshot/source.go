@@ -138,7 +138,7 @@ func (s *source) verify() error {
 
 // findBlocks gives each tensor its meaning. Those that have none are an error, unless others is set.
 func (s *source) findBlocks(tables map[string]client.Table, renames map[string]string, others bool) error {
-	named := map[string]*safetensors.Tensor{}
+	named, modules := map[string]*safetensors.Tensor{}, map[client.Table][]safetensors.Tensor{}
 	for i, tensor := range s.header.Tensors {
 		named[cmp.Or(renames[tensor.Name], tensor.Name)] = &s.header.Tensors[i]
 	}
@@ -152,6 +152,7 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		}
 		b := &block{source: s, table: table, weights: s.header.Tensors[i]}
 		layer, notLayer := strconv.ParseUint(part, 10, 64)
+		module, inModule := moduleOf(name, tables)
 		switch {
 		case known && table.Dimension > 0 && part == "weight":
 			b.ids = named[table.Name+".ids"]
@@ -159,10 +160,14 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 			b.layer = layer
 		case known && table.Dimension > 0 && part == "ids" && named[table.Name] == nil && named[table.Name+".weight"] == nil:
 			return fmt.Errorf("%s has no weights beside it: put both in one file", name)
-		case known && (part == "ids" || part == "versions"), !known && others:
+		case known && (part == "ids" || part == "versions"), !known && !inModule && others:
+			continue
+		case inModule:
+			tensor.Name = name
+			modules[module] = append(modules[module], tensor)
 			continue
 		default:
-			return fmt.Errorf("%s is not TABLE.weight, nor TABLE.ID for a dense layer, of any of the cluster's tables: "+
+			return fmt.Errorf("%s is not TABLE.weight, nor TABLE.* for a dense table, of any of the cluster's tables: "+
 				"add the table, give the tensor a name with --rename, or choose tables with --table", name)
 		}
 		if err := b.fit(); err != nil {
@@ -170,5 +175,5 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		}
 		s.blocks = append(s.blocks, b)
 	}
-	return nil
+	return s.joinModules(modules)
 }

@@ -55,14 +55,18 @@ def track_layers(table: Table, module: nn.Module) -> Changes:
 
 
 def dense_tensors(module: nn.Module) -> list[torch.Tensor]:
-    """The floating-point parameters and buffers of a module, in order, apart from those of embeddings."""
-    return [
-        tensor
-        for part in module.modules()
+    """The floating-point tensors of a module's state dict, apart from those of embeddings.
+
+    They are in the order of their names, in which `freshet import` joins them too.
+    """
+    named = {
+        f"{path}.{name}" if path else name: tensor
+        for path, part in module.named_modules()
         if not isinstance(part, nn.Embedding | nn.EmbeddingBag)
-        for tensor in (*part.parameters(recurse=False), *part.buffers(recurse=False))
-        if tensor.is_floating_point()
-    ]
+        for name, tensor in (*part.named_parameters(recurse=False), *part.named_buffers(recurse=False))
+        if tensor.is_floating_point() and name not in part._non_persistent_buffers_set
+    }
+    return [named[name] for name in sorted(named)]
 
 
 def _revision(tensor: torch.Tensor) -> tuple[int, int]:
