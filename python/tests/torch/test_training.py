@@ -1,11 +1,14 @@
 """A model that is being trained, mirrored to a real cluster."""
 
+import contextlib
 import functools
 import signal
+import subprocess
 
 import numpy as np
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn, optim
 
 import freshet.torch
@@ -193,6 +196,37 @@ def test_the_served_model_scores_as_the_trained_one(publisher, reader, eventuall
     eventually(check)
     with pytest.raises(ValueError, match="build it as the trainer does"):
         freshet.torch.load_dense(reader, "tower", nn.Linear(2, 2))
+
+
+def test_a_saved_state_dict_is_imported_as_it_is_and_served(cluster, reader, eventually, tmp_path):
+    model = make_model()
+    model.tower.extend(nn.Linear(1, 1) for _ in range(9))  # By name, 10 comes before 2.
+    model.tower.register_buffer("unsaved", torch.ones(3), persistent=False)
+    state = {name: tensor.half() if "bias" in name else tensor for name, tensor in model.state_dict().items()}
+    model.load_state_dict(state)
+    save_file(state, tmp_path / "model.safetensors")
+    subprocess.run(["freshet", "import", "--config", cluster.config, tmp_path / "model.safetensors"], check=True)
+    ranker = Model(freshet.torch.Embedding(reader, "users"), freshet.torch.EmbeddingBag(reader, "items"))
+    ranker.tower.extend(nn.Linear(1, 1) for _ in range(9))
+    users, items = torch.arange(ROWS), torch.randint(ROWS, (ROWS, 5))
+
+    def check():
+        with contextlib.suppress(ValueError):  # An earlier test's tower may still be served.
+            freshet.torch.load_dense(reader, "tower", ranker.tower)
+        return torch.equal(ranker.eval()(users, items), model.eval()(users, items))
+
+    eventually(check)
+
+
+@pytest.mark.parametrize("prepare", [functools.partial(torch.compile, backend="eager"), nn.Module.bfloat16])
+def test_a_served_model_can_be_compiled_or_cast(publisher, reader, eventually, prepare):
+    model = make_model().eval()
+    freshet.torch.attach(publisher, [], {"users": model.users, "items": model.items}).close()
+    ranker = Model(freshet.torch.Embedding(reader, "users"), freshet.torch.EmbeddingBag(reader, "items")).eval()
+    ranker.tower = model.tower
+    ranker, model = prepare(ranker), prepare(model)
+    users, items = torch.arange(ROWS), torch.randint(ROWS, (ROWS, 5))
+    eventually(lambda: torch.equal(ranker(users, items), model(users, items)))
 
 
 @pytest.mark.parametrize("mode", ["sum", "mean", "max"])

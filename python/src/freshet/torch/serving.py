@@ -9,20 +9,34 @@ from freshet.reader import Reader
 from freshet.torch.sources import dense_tensors
 
 
-class Embedding(nn.Module):
-    """Stands in for nn.Embedding. A row that was never published is zeros."""
+class _StandIn(nn.Module):
+    #: Has no elements. Casting the model casts it, and rows take its type.
+    _sample: torch.Tensor
 
     def __init__(self, reader: Reader, table: str) -> None:
         super().__init__()
-        self.reader, self.table = reader, table
-        self.embedding_dim = _dimension(reader, table)
+        if reader.table(table).dense:
+            raise ValueError(f"table {table!r} is dense: use load_dense")
+        self.reader, self.table, self.embedding_dim = reader, table, reader.table(table).dimension
+        self.register_buffer("_sample", torch.empty(0), persistent=False)
+
+    def extra_repr(self) -> str:
+        return f"{self.table!r}, {self.embedding_dim}"
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]  # A lookup cannot be traced.
+    def _fetch(self, ids: torch.Tensor) -> torch.Tensor:
+        return torch.from_numpy(self.reader.lookup(self.table, ids).weights()).to(ids.device, self._sample.dtype)
+
+
+class Embedding(_StandIn):
+    """Stands in for nn.Embedding. A row that was never published is zeros."""
 
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         ids, places = torch.unique(input, return_inverse=True)
-        return functional.embedding(places, _fetch(self.reader, self.table, ids))
+        return functional.embedding(places, self._fetch(ids))
 
 
-class EmbeddingBag(nn.Module):
+class EmbeddingBag(_StandIn):
     """Stands in for nn.EmbeddingBag, with the same options and arguments. A row that was never published is zeros.
 
     padding_idx is an id: it does not count from the end when negative, since a table has no end.
@@ -37,9 +51,7 @@ class EmbeddingBag(nn.Module):
         include_last_offset: bool = False,
         padding_idx: int | None = None,
     ) -> None:
-        super().__init__()
-        self.reader, self.table = reader, table
-        self.embedding_dim = _dimension(reader, table)
+        super().__init__(reader, table)
         self.mode, self.include_last_offset, self.padding_idx = mode, include_last_offset, padding_idx
 
     def forward(
@@ -49,7 +61,7 @@ class EmbeddingBag(nn.Module):
         padding = [] if self.padding_idx is None else (ids == self.padding_idx).nonzero().flatten().tolist()
         return functional.embedding_bag(
             places,
-            _fetch(self.reader, self.table, ids),
+            self._fetch(ids),
             offsets,
             mode=self.mode,
             per_sample_weights=per_sample_weights,
@@ -59,7 +71,7 @@ class EmbeddingBag(nn.Module):
 
 
 def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
-    """Copies into a module the dense weights that a mirror published from one like it, and returns their version.
+    """Copies into a module the dense weights of one like it, mirrored or imported, and returns their version.
 
     Call it as often as they should be fresh, but not while another thread runs the module.
     """
@@ -75,13 +87,3 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
         for tensor, piece in zip(tensors, torch.split(weights, sizes), strict=True):
             tensor.copy_(piece.view(tensor.shape))
     return int(rows.versions[0])
-
-
-def _dimension(reader: Reader, table: str) -> int:
-    if reader.table(table).dense:
-        raise ValueError(f"table {table!r} is dense: use load_dense")
-    return reader.table(table).dimension
-
-
-def _fetch(reader: Reader, table: str, ids: torch.Tensor) -> torch.Tensor:
-    return torch.from_numpy(reader.lookup(table, ids).weights()).to(ids.device)
