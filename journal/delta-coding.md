@@ -70,8 +70,7 @@ machine, where the same binary's speed varied fourfold from minute to minute.
 | rows without a base, not compressed | 2,000-3,000 | 3,300-4,500 |
 
 So the aim was met only in the best spell, and should be measured again on a quiet machine. Other rows
-are slower. Heavy tails take several tries, and encoded at 60 MB/s; int8, which has less assembly, ran at
-35 and 70. The plain Go that other processors use now runs at about a quarter of the assembly's speed.
+are slower, as the next section shows. The plain Go that other processors use now runs at about a quarter of the assembly's speed.
 
 - We guessed that plain Go would do. Its inner loops spilled registers and checked bounds at every weight.
 - Tables of 1,024 states in place of 2,048 cost at most 0.03 bytes a row, and take half the cache.
@@ -81,3 +80,27 @@ are slower. Heavy tails take several tries, and encoded at 60 MB/s; int8, which 
 
 The tables are built with integers only. One test hashes the bits that every model writes; it passes with
 assembly, without it (`-tags purego`), with `GOAMD64=v3`, and on arm64 under QEMU.
+
+## Other rows
+
+A row that did not look Gaussian used to be coded under one model after another, and the shortest kept. Now one pass prices it under twelve, from a table that
+holds all twelve prices of a step side by side (8082bd3). int8 got assembly, and the lengths of sparse rows' lists became a column.
+
+Medians of three runs, taken alternately on a host slower than that of the best spell above. Bytes include keys and versions.
+
+| | bytes a row | encode, MB/s | decode, MB/s |
+|---|---|---|---|
+| fp16 mixed | 133.8 → 133.8 | 293 → 304 | 373 → 418 |
+| fp16 heavy tails | 125.8 → 125.5 | 64 → 93 | 287 → 296 |
+| fp16 sparse | 18.22 → 17.86 | 134 → 161 | 605 → 501 |
+| fp32 mixed | 341.9 → 341.9 | 481 → 600 | 593 → 768 |
+| fp32 heavy tails | 333.9 → 333.5 | 127 → 284 | 489 → 503 |
+| int8 mixed | 48.82 → 48.80 | 42 → 94 | 78 → 187 |
+| int8 heavy tails | 41.63 → 41.02 | 23 → 67 | 96 → 198 |
+| int8 sparse | 13.17 → 12.81 | 37 → 80 | 128 → 247 |
+
+So heavy tails and int8 are still far from 400 MB/s. Sparse rows are now 1.05 of the yardstick.
+
+- The first prices made heavy rows 0.8 bytes longer. They missed that a narrower model has finer cells, so more of its steps fall outside the table.
+  With a bit added for those, the choice is within 0.4 bytes of trying every shape and scale, on four weights of tail.
+- Choosing the cheapest model for each row made small int8 steps longer, 12.98 bytes for 12.79: the columns that name the models grew. The plain Gaussian now has a start of 4 bits.
