@@ -64,7 +64,7 @@ func (p *Peer) backing(t *turn) *wire.Backing {
 	n := p.node
 	inherited, lends := n.options.Inherits[p.remote.Name]
 	witness := n.options.Self.Role == Origin
-	if !lends || t.ping == 0 || !witness && n.options.Inherits[n.options.Self.Name] != p.remote.Name {
+	if !lends || p.remote.Role != Relay || t.ping == 0 || !witness && n.options.Inherits[n.options.Self.Name] != p.remote.Name {
 		return nil
 	}
 	n.mu.Lock()
@@ -86,7 +86,8 @@ func (p *Peer) backing(t *turn) *wire.Backing {
 func (p *Peer) receiveBacking(backing *wire.Backing) {
 	n := p.node
 	witness := p.remote.Role == Origin
-	if backing.GetPing() == 0 || !witness && n.options.Inherits[p.remote.Name] != n.options.Self.Name {
+	heir := p.remote.Role == Relay && n.options.Inherits[p.remote.Name] == n.options.Self.Name // a host may go by any name
+	if backing.GetPing() == 0 || !witness && !heir {
 		return
 	}
 	n.mu.Lock()
