@@ -1,13 +1,6 @@
-// Package client publishes rows to a Freshet cluster and looks them up.
-//
-// A trainer uses a [Publisher], and a ranker a [Reader]. Both learn the shape
-// of the cluster from the nodes that they are given, and both find another
-// node when one fails. [DialHost] talks to one host and no other.
 package client
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -59,18 +52,6 @@ func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.Cli
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	return connection, nil
-}
-
-// describe asks one node for the shape of the cluster.
-func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
-	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
-	if err != nil {
-		return nil, err
-	}
-	if description.Partitions == 0 || description.Groups == 0 {
-		return nil, errors.New("its description of the cluster has no partitions or no groups")
-	}
-	return description, nil
 }
 
 func addressOf(connection *grpc.ClientConn) string {

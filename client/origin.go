@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -42,9 +41,6 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 	description, err := o.describe(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if description.Role != freshetv1.Role_ROLE_ORIGIN {
-		return nil, fmt.Errorf("origins: %s is not an origin node: use an address from origin.nodes", description.Node)
 	}
 	o.shape = batch.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint = description.Fingerprint
@@ -92,51 +88,13 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 	return findTable(*o.tables.Load(), name)
 }
 
-// describe returns the first answer of any node, and keeps its tables.
+// describe waits for the first answer of any node, and keeps its tables.
 func (o *Origin) describe(ctx context.Context) (*freshetv1.DescribeResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan *freshetv1.DescribeResponse, len(o.addresses))
-	failures := make(chan error, len(o.addresses))
-	for _, address := range o.addresses {
-		go func() {
-			if answer, err := o.describeOne(ctx, address); err != nil {
-				failures <- fmt.Errorf("%s: %w", address, err)
-			} else {
-				answers <- answer
-			}
-		}()
+	description, err := describeOrigin(ctx, o.addresses, o.options, describePatiently)
+	if err == nil {
+		o.tables.Store(new(tablesOf(description)))
 	}
-	var all []error
-	for range o.addresses {
-		select {
-		case answer := <-answers:
-			o.tables.Store(new(tablesOf(answer)))
-			return answer, nil
-		case err := <-failures:
-			all = append(all, err)
-		}
-	}
-	return nil, fmt.Errorf("no origin node answers: %w", errors.Join(append(all, ctx.Err())...))
-}
-
-func (o *Origin) describeOne(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
-	connection, err := o.dial(address)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	for {
-		answer, err := describe(ctx, connection)
-		if !leader.Passing(err) || trust.Distrusted(err) {
-			return answer, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, err
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
+	return description, err
 }
 
 func (o *Origin) dial(address string) (*grpc.ClientConn, error) {

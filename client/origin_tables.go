@@ -70,7 +70,7 @@ func (o *Origin) checkRetired(ctx context.Context, table string) error {
 	agreed := 0
 	for _, node := range cluster.Origins {
 		patient, cancel := context.WithTimeout(ctx, describePatience)
-		told, err := o.describeOne(patient, node.Address)
+		told, err := describeOrigin(patient, []string{node.Address}, o.options, describePatiently)
 		cancel()
 		switch {
 		case err != nil:

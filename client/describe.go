@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/trust"
+)
+
+// describer is describe or describePatiently.
+type describer func(context.Context, *grpc.ClientConn) (*freshetv1.DescribeResponse, error)
+
+// describe asks one node for the shape of the cluster.
+func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if description.Partitions == 0 || description.Groups == 0 {
+		return nil, errors.New("its description of the cluster has no partitions or no groups")
+	}
+	return description, nil
+}
+
+// describePatiently waits for a node that is down, until ctx ends.
+func describePatiently(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+	for {
+		description, err := describe(ctx, connection)
+		if !leader.Passing(err) || trust.Distrusted(err) {
+			return description, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// describeOrigin returns the answer of the origin node that gives one first.
+func describeOrigin(ctx context.Context, addresses []string, options []grpc.DialOption, ask describer) (*freshetv1.DescribeResponse, error) {
+	connection, description, err := quickestOrigin(ctx, addresses, options, ask)
+	if err == nil {
+		connection.Close()
+	}
+	return description, err
+}
+
+// quickestOrigin is describeOrigin, and leaves the connection to that node open.
+func quickestOrigin(ctx context.Context, addresses []string, options []grpc.DialOption, ask describer) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reached, failed := make(chan reachedOrigin), make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			node, err := reachOrigin(ctx, address, options, ask)
+			if err != nil {
+				failed <- fmt.Errorf("%s: %w", address, err)
+				return
+			}
+			select {
+			case reached <- node:
+			case <-ctx.Done():
+				failed <- node.connection.Close()
+			}
+		}()
+	}
+	failures := []error{errors.New("no origin node answered")}
+	for range addresses {
+		select {
+		case node := <-reached:
+			return node.connection, node.description, nil
+		case err := <-failed:
+			failures = append(failures, err)
+		}
+	}
+	return nil, nil, errors.Join(append(failures, ctx.Err())...)
+}
+
+type reachedOrigin struct {
+	connection  *grpc.ClientConn
+	description *freshetv1.DescribeResponse
+}
+
+func reachOrigin(ctx context.Context, address string, options []grpc.DialOption, ask describer) (reachedOrigin, error) {
+	connection, err := dial(trust.Origin, address, options)
+	if err != nil {
+		return reachedOrigin{}, err
+	}
+	description, err := ask(ctx, connection)
+	if err == nil && description.Role != freshetv1.Role_ROLE_ORIGIN {
+		err = fmt.Errorf("%s is not an origin node: give an origin node's address", description.Node)
+	}
+	if err != nil {
+		connection.Close()
+		return reachedOrigin{}, err
+	}
+	return reachedOrigin{connection, description}, nil
+}
