@@ -52,7 +52,11 @@ func (c *certsCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%-6s  %s\n", map[bool]string{true: "signed", false: "kept"}[signed], trust.Folder(c.Out, identity))
+		outcome := "kept"
+		if signed {
+			outcome = "signed"
+		}
+		fmt.Printf("%-6s  %s\n", outcome, trust.Folder(c.Out, identity))
 	}
 	fmt.Printf("Copy each folder to where it is used, and name it with --tls. Keep the authority in %s to yourself.\n", c.Out)
 	return nil

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"text/tabwriter"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -39,7 +37,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		return printJSON(response)
 	}
 	fmt.Printf("Row %d of %s is in partition %d.\n\n", c.ID, c.Table, response.Partition)
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "NODE\tVERSION\tPUBLISHED")
 	fmt.Fprintln(columns, describeHolding(response.Origin))
 	verdicts := "\n"

@@ -3,9 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"text/tabwriter"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -35,9 +32,6 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	if err := os.MkdirAll(c.Folder, 0o750); err != nil {
-		return err
-	}
 	folder, err := disk.OS(c.Folder)
 	if err != nil {
 		return err
@@ -47,7 +41,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if stop(); err != nil {
 		return err
 	}
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tROWS\tSIZE\tFILES")
 	for _, table := range manifest.Tables {
 		rows, bytes, files := 0, int64(0), 0
@@ -59,34 +53,4 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(columns, "%s\t%d\t%s\t%d\n", table, rows, humanize.Bytes(uint64(bytes)), files)
 	}
 	return columns.Flush()
-}
-
-// showProgress writes a line to standard error now and then, until stop is called.
-func showProgress() (progress *snapshot.Progress, stop func()) {
-	progress = &snapshot.Progress{}
-	stopping := make(chan struct{})
-	go func() {
-		// Lines come less often as time passes, so that hours of them still fit a log.
-		for pause := time.Second; ; pause = min(pause+pause/8, 30*time.Second) {
-			select {
-			case <-stopping:
-				return
-			case <-time.After(pause):
-			}
-			if stage := progress.Stage(); stage.Name != "" {
-				fmt.Fprintln(os.Stderr, describeStage(stage))
-			}
-		}
-	}()
-	return progress, func() { stopping <- struct{}{} }
-}
-
-func describeStage(stage snapshot.Stage) string {
-	spent := time.Since(stage.Began)
-	text := fmt.Sprintf("%s: %.0f%%, %s rows, %s/s", stage.Name, 100*stage.Done, humanize.Comma(stage.Rows),
-		humanize.Bytes(uint64(float64(stage.Bytes)/spent.Seconds())))
-	if gained := stage.Done - stage.Inherited; gained > 0.001 {
-		text += fmt.Sprintf(", about %s to go", time.Duration(float64(spent)*max(0, 1-stage.Done)/gained).Round(time.Second))
-	}
-	return text
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -56,7 +55,7 @@ func (c *getCommand) lookUp(ctx context.Context) (*client.Rows, error) {
 }
 
 func printRows(rows *client.Rows) error {
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "ID\tVERSION\tPUBLISHED\tHOST\tWEIGHTS")
 	for i, id := range rows.IDs {
 		published, weights := "-", "not found"

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"text/tabwriter"
 
 	"github.com/larkfeed/freshet/client"
 )
@@ -21,7 +19,7 @@ func (c *hostsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "HOST\tADDRESS\tSHARD\tSTATE")
 	for _, host := range hosts {
 		state := "ready"

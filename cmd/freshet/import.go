@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"text/tabwriter"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
@@ -50,7 +48,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if stop(); err != nil {
 		return err
 	}
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Deleted, o.Kept)

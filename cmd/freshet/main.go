@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -54,22 +53,4 @@ func main() {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(command.Run())
-}
-
-// outliveHangups keeps SIGHUP, which asks for a reload, from ending a node that
-// has no file or is not yet following it.
-func outliveHangups() { signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) }
-
-// logFlags are shared by the commands that run a node.
-type logFlags struct {
-	LogFormat string     `enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
-	LogLevel  slog.Level `default:"info" help:"The least that is logged: debug, info, warn or error."`
-}
-
-func (f logFlags) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"text/tabwriter"
 
 	"github.com/larkfeed/freshet/client"
 )
@@ -30,7 +29,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 		fmt.Printf("%s has different rows in group %d: %s.\n", found.Node, found.Group, outcome)
 	}
-	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	columns := newColumns()
 	fmt.Fprintln(columns, "RELAY\tROWS MENDED\tHOSTS\tROWS MENDED ON THEM\tAUDIT")
 	for _, audit := range response.Audits {
 		state := "complete"

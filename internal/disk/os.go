@@ -14,7 +14,7 @@ import (
 // OS returns the folder at path, and creates it durably if it is missing.
 func OS(path string) (FS, error) {
 	if err := makeFolder(filepath.Clean(path)); err != nil {
-		return nil, fmt.Errorf("--data: %w", err)
+		return nil, err
 	}
 	return osFolder(path), nil
 }

@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	folder, err := disk.OS(options.Data)
 	if err != nil {
-		return err
+		return fmt.Errorf("--data: %w", err)
 	}
 	h := &host{options: options, folder: folder, gate: newGate()}
 	listener, err := port.Listen(options.Listen, options.Security, h.serverOptions()...)

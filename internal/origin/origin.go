@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	folder, err := disk.OS(options.Data)
 	if err != nil {
-		return err
+		return fmt.Errorf("--data: %w", err)
 	}
 	claim, err := disk.Claim(folder, disk.Identity{
 		Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,

@@ -69,7 +69,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	folder, err := disk.OS(options.Data)
 	if err != nil {
-		return err
+		return fmt.Errorf("--data: %w", err)
 	}
 	listener, err := port.Listen(cmp.Or(options.Listen, r.self.Address), options.Security)
 	if err != nil {

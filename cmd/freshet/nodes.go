@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/larkfeed/freshet/internal/host"
+	"github.com/larkfeed/freshet/internal/origin"
+	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/port"
+	"github.com/larkfeed/freshet/internal/relay"
+)
+
+// listedNodeFlags start a node that the configuration lists.
+type listedNodeFlags struct {
+	Config string `required:"" placeholder:"FILE" help:"The cluster's configuration. It is read again when it changes."`
+	Name   string `required:"" help:"This node's name in the configuration."`
+	Data   string `required:"" placeholder:"FOLDER" help:"Where this node keeps its data. It is made if need be."`
+	Listen string `placeholder:"HOST:PORT" help:"Where to listen, if not at the address in the configuration."`
+	securityFlags
+	logFlags
+}
+
+type originCommand struct{ listedNodeFlags }
+
+func (c *originCommand) Run(ctx context.Context) error {
+	log := c.logger()
+	outliveHangups()
+	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: c.Data, Listen: c.Listen, Security: c.security(log), Log: log})
+}
+
+type relayCommand struct{ listedNodeFlags }
+
+func (c *relayCommand) Run(ctx context.Context) error {
+	log := c.logger()
+	outliveHangups()
+	return relay.Run(ctx, relay.Options{ConfigPath: c.Config, Name: c.Name, Data: c.Data, Listen: c.Listen, Security: c.security(log), Log: log})
+}
+
+type hostCommand struct {
+	Region    string `required:"" help:"The region to serve."`
+	Shard     string `required:"" placeholder:"INDEX/COUNT" help:"The part of the model to hold: 0/1 for all of it, 0/4 to 3/4 for its quarters."`
+	Relay     string `required:"" placeholder:"HOST:PORT,..." help:"Any relays of the region. They tell the host all else that it needs."`
+	Data      string `required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
+	Listen    string `required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
+	Advertise string `placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
+	Name      string `help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
+	securityFlags
+	logFlags
+}
+
+func (c *hostCommand) Run(ctx context.Context) error {
+	shard, err := partition.ParseShard(c.Shard)
+	if err != nil {
+		return fmt.Errorf("--shard: %w", err)
+	}
+	log := c.logger()
+	outliveHangups()
+	return host.Run(ctx, host.Options{
+		Region: c.Region, Shard: shard, Relay: c.Relay, Data: c.Data,
+		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
+	})
+}
+
+// securityFlags are shared by the commands that run a node.
+type securityFlags struct {
+	tlsFlags
+	Insecure bool `env:"FRESHET_INSECURE" help:"Listen beyond loopback without TLS. Whoever reaches the node may then do anything."`
+}
+
+func (f securityFlags) security(log *slog.Logger) port.Security {
+	return port.Security{Credentials: f.credentials, Insecure: f.Insecure, Log: log}
+}
+
+// logFlags are shared by the commands that run a node.
+type logFlags struct {
+	LogFormat string     `enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
+	LogLevel  slog.Level `default:"info" help:"The least that is logged: debug, info, warn or error."`
+}
+
+func (f logFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// outliveHangups keeps SIGHUP, which asks for a reload, from ending a node that
+// has no file or is not yet following it.
+func outliveHangups() { signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) }
