@@ -112,7 +112,7 @@ func (r *linkRig) add(ctx context.Context, self replica.Identity, senders int) (
 		far, options.Regions = outward.To, []string{outward.To}
 	}
 	node := replica.New(options)
-	exchange := link.NewExchange(node, self, link.Shape{}, slog.New(slog.DiscardHandler))
+	exchange := link.NewExchange(node, self, partition.Shape{}, slog.New(slog.DiscardHandler))
 	exchange.Dial, exchange.Credentials = machine.Dial, r.credentials(self)
 	exchange.SetBudgets(map[string]float64{far: linkBudget}, 0)
 	exchange.SetShare(link.Share{Senders: senders, Kept: 1 / float64(senders)})

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/trust"
 )
 
@@ -20,7 +20,7 @@ type Origin struct {
 	addresses   []string
 	options     []grpc.DialOption
 	leaders     *leader.Finder
-	shape       batch.Shape
+	shape       partition.Shape
 	fingerprint string
 	tables      atomic.Pointer[[]Table]
 }
@@ -42,7 +42,7 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 	if err != nil {
 		return nil, err
 	}
-	o.shape = batch.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
+	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint = description.Fingerprint
 	o.leaders = leader.NewFinder(origins, o.dial)
 	return o, nil

@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/link"
 	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/trust"
@@ -183,7 +184,7 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 func (c cluster) feeds(node *local.Process, folder string, claim replica.Identity) bool {
 	hello := func(knock bool) []byte {
 		claim.Cluster = c.fingerprint()
-		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": link.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
+		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
 		c.must(err)
 		return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
 	}

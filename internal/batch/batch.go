@@ -49,7 +49,7 @@ func (b Batch) Value(i int) []byte {
 	return b.Values[i*width : (i+1)*width]
 }
 
-// CheckSize reports whether b is too large for one request.
+// CheckSize returns an error if b is too large for one request.
 func (b Batch) CheckSize() error {
 	if b.Len() > MaxRows {
 		return fmt.Errorf("ids: %d rows are over the limit of %d: split the batch", b.Len(), MaxRows)

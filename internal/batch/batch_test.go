@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -39,7 +40,7 @@ func TestSplitPutsEachRowInOnePartOfItsGroup(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ids := rapid.SliceOfDistinct(rapid.Uint64(), rapid.ID).Draw(t, "ids")
 		writes, limit := rapid.IntRange(0, len(ids)).Draw(t, "writes"), rapid.IntRange(1, 5).Draw(t, "limit")
-		shape := Shape{Partitions: 7, Groups: rapid.IntRange(1, 7).Draw(t, "groups")}
+		shape := partition.Shape{Partitions: 7, Groups: rapid.IntRange(1, 7).Draw(t, "groups")}
 		whole := Batch{Table: row.NewTable("rows", row.FP16, 1), IDs: ids[:writes], Deletes: ids[writes:]}
 		for i := range writes {
 			whole.Values, whole.Importance = append(whole.Values, byte(i), 0), append(whole.Importance, float32(i))

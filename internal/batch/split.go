@@ -16,9 +16,6 @@ func PartRows(table row.Table) int {
 	return max(1, partBytes/(table.Width()+8))
 }
 
-// Shape is what decides a row's group.
-type Shape struct{ Partitions, Groups int }
-
 // Part is some of a batch's rows, all of one group.
 type Part struct {
 	Batch
@@ -28,12 +25,12 @@ type Part struct {
 }
 
 // Group returns the group of the i'th row.
-func (b Batch) Group(i int, shape Shape) int {
-	return partition.Of(b.Table.Key(b.ID(i)), shape.Partitions).Group(shape.Groups)
+func (b Batch) Group(i int, shape partition.Shape) int {
+	return shape.GroupOf(b.Table.Key(b.ID(i)))
 }
 
 // Split copies a checked batch into parts of at most maxRows rows.
-func (b Batch) Split(shape Shape, maxRows int) []Part {
+func (b Batch) Split(shape partition.Shape, maxRows int) []Part {
 	byGroup := make([][]int, shape.Groups)
 	for i := range b.Len() {
 		group := b.Group(i, shape)

@@ -82,6 +82,11 @@ func (c *Config) Fingerprint() string {
 	return fmt.Sprintf("%s (%d partitions in %d groups)", c.Cluster, c.Partitions, c.Groups)
 }
 
+// Shape returns what decides where a row lives.
+func (c *Config) Shape() partition.Shape {
+	return partition.Shape{Partitions: c.Partitions, Groups: c.Groups}
+}
+
 // Table returns the table of that name, or an error that lists the others.
 func (c *Config) Table(name string) (Table, error) {
 	return find(c.Tables, "table", name, func(t Table) string { return t.Name })

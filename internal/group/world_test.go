@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/partition"
 )
 
 // world is a whole origin on a fake clock, network and disks, in one goroutine.
@@ -24,7 +24,7 @@ type world struct {
 	serial uint64
 	trace  io.Writer // nil for none
 
-	shape    batch.Shape
+	shape    partition.Shape
 	machines []*machine
 	names    []string
 	// cut counts the faults that block messages from one machine to another.
@@ -58,7 +58,7 @@ func (w *world) violate(format string, arguments ...any) {
 
 func newWorld(seed uint64, nodes, groups int) *world {
 	w := &world{
-		random: rand.New(rand.NewPCG(seed, 0)), shape: batch.Shape{Partitions: 2 * groups, Groups: groups},
+		random: rand.New(rand.NewPCG(seed, 0)), shape: partition.Shape{Partitions: 2 * groups, Groups: groups},
 		cut: map[[2]*machine]int{}, counts: map[string]int{},
 	}
 	w.checkpointBytes = 2 << (10 + w.random.IntN(7))

@@ -122,7 +122,7 @@ func (r *region) startOrigin(listener *port.Port) {
 		r.origin.Hold(clock.Now(), p).SetLeading(true)
 	}
 	r.publish(items, nil)
-	exchange := link.NewExchange(r.origin, self, link.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
+	exchange := link.NewExchange(r.origin, self, partition.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
 	exchange.SetBudgets(cluster.Budgets("training"), 0)
 	exchange.SetShare(link.Share{Senders: 1, Kept: 1})
 	r.run(listener.Serve)

@@ -14,6 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -62,7 +63,7 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 }
 
 // Read returns rows of the named table from their leaders.
-func (f *Finder) Read(ctx context.Context, shape batch.Shape, name string, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
+func (f *Finder) Read(ctx context.Context, shape partition.Shape, name string, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
 	whole := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(2 * shape.Groups)

@@ -88,7 +88,7 @@ func Drop(wall time.Time, table row.Table) ([]byte, error) {
 }
 
 // Publish checks a batch, and returns the entry that publishes it in a group.
-func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape batch.Shape, group int) ([]byte, error) {
+func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
 	if err := b.CheckSize(); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape batch.Shape, grou
 	rowsAt := len(entry)
 	for i := range b.Len() {
 		key := b.Table.Key(b.ID(i))
-		if actual := partition.Of(key, shape.Partitions).Group(shape.Groups); actual != group {
+		if actual := shape.GroupOf(key); actual != group {
 			return nil, fmt.Errorf("ids: %d belongs to group %d, not %d: send it there, or use Publish", b.ID(i), actual, group)
 		}
 		entry = binary.LittleEndian.AppendUint64(entry, uint64(key))

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/group"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
@@ -31,7 +30,7 @@ const (
 // Ledger is a group.Machine.
 type Ledger struct {
 	node  *replica.Node
-	shape batch.Shape
+	shape partition.Shape
 	group int
 
 	version row.Version
@@ -53,7 +52,7 @@ type Ledger struct {
 }
 
 // New returns the ledger of a group, which holds nothing until it is reset or loaded.
-func New(node *replica.Node, shape batch.Shape, group int) *Ledger {
+func New(node *replica.Node, shape partition.Shape, group int) *Ledger {
 	return &Ledger{node: node, shape: shape, group: group}
 }
 

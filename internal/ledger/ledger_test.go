@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
 var (
-	shape = batch.Shape{Partitions: 3, Groups: 1}
+	shape = partition.Shape{Partitions: 3, Groups: 1}
 	table = row.NewTable("items", row.FP16, 2)
 	noon  = time.Unix(1_800_000_000, 0)
 )

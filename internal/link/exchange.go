@@ -26,6 +26,7 @@ import (
 	"github.com/larkfeed/freshet/internal/budget"
 	"github.com/larkfeed/freshet/internal/chore"
 	"github.com/larkfeed/freshet/internal/clock"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/trust"
 )
@@ -74,7 +75,7 @@ type Exchange struct {
 
 // NewExchange returns an exchange for the node. Nothing leaves the site until
 // both SetBudgets and SetShare have been called.
-func NewExchange(node *replica.Node, self replica.Identity, shape Shape, log *slog.Logger) *Exchange {
+func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
 		Dial:      dial,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
 )
 
@@ -114,7 +115,7 @@ func start(t *testing.T, name, site, address string, adjust ...func(*end)) *end 
 	listener := must(net.Listen("tcp", address))
 	e := &end{remote: Remote{name, site, listener.Addr().String()}}
 	self := replica.Identity{Cluster: "test", Name: name, Site: site, Address: e.remote.Address, Role: replica.Relay}
-	e.Exchange = NewExchange(nil, self, Shape{24, 6}, slog.New(slog.NewTextHandler(e, nil)))
+	e.Exchange = NewExchange(nil, self, partition.Shape{Partitions: 24, Groups: 6}, slog.New(slog.NewTextHandler(e, nil)))
 	e.drive(e.Exchange)
 	e.SetBudgets(map[string]float64{"us": 8e6, "eu": 8e6}, 0)
 	e.SetShare(Share{Senders: 1, Kept: 1})

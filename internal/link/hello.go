@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
 )
@@ -17,13 +18,10 @@ const Protocol = 2
 
 const maxHello = 2048
 
-// Shape is what decides where a row lives. Peers must agree on it.
-type Shape struct{ Partitions, Groups int }
-
 // hello is the first thing that each end of a connection sends.
 type hello struct {
 	Protocol int
-	Shape    Shape
+	Shape    partition.Shape
 	Node     replica.Identity
 	// Knock says that its sender talks only under TLS, and tells nothing but its site.
 	Knock bool `json:",omitzero"`

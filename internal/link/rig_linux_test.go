@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/clock"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/trust"
@@ -57,7 +58,7 @@ func TestMain(m *testing.M) {
 			return
 		}
 		if x == nil {
-			x = NewExchange(nil, o.Self, Shape{}, slog.New(slog.DiscardHandler))
+			x = NewExchange(nil, o.Self, partition.Shape{}, slog.New(slog.DiscardHandler))
 			x.Credentials = must(trust.Load(o.TLS))
 			(&talker{backlog: o.Backlog}).drive(x)
 			p := must(port.Listen(o.Self.Address, port.Security{Insecure: true}))

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -50,7 +51,7 @@ func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
 	})
 	defer leaders.Close()
 	rows := batch.Batch{Table: row.NewTable("items", row.FP16, 128), IDs: older.IDs, Values: older.Values}
-	request := &freshetv1.PublishToGroupRequest{Group: uint32(rows.Group(0, batch.Shape{Partitions: 24, Groups: 6})), Rows: rows.ToRows("items")}
+	request := &freshetv1.PublishToGroupRequest{Group: uint32(rows.Group(0, partition.Shape{Partitions: 24, Groups: 6})), Rows: rows.ToRows("items")}
 	if _, err := leaders.Publish(t.Context(), request); status.Code(err) != codes.Unavailable {
 		t.Errorf("got %v, want the caller to be told that the outcome is unknown", err)
 	}

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/batch"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/disk"
 	"github.com/larkfeed/freshet/internal/group"
@@ -24,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/leader"
 	"github.com/larkfeed/freshet/internal/ledger"
 	"github.com/larkfeed/freshet/internal/link"
+	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/status"
@@ -56,7 +56,7 @@ type origin struct {
 	freshetv1.UnimplementedTableServiceServer
 
 	self        replica.Identity
-	shape       batch.Shape
+	shape       partition.Shape
 	log         *slog.Logger
 	watcher     *config.Watcher
 	credentials *trust.Credentials
@@ -120,7 +120,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 			Cluster: cluster.Fingerprint(), Name: self.Name, Site: cluster.Origin.Site, Address: self.Address,
 			Role: replica.Origin, Incarnation: rand.Uint64(),
 		},
-		shape: batch.Shape{Partitions: cluster.Partitions, Groups: cluster.Groups},
+		shape: cluster.Shape(),
 		log:   log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
 	o.replica = replica.New(replica.Options{
@@ -135,7 +135,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		Inherits:   cluster.Inherits(),
 		Log:        log,
 	})
-	o.exchange = link.NewExchange(o.replica, o.self, link.Shape(o.shape), log)
+	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.metrics = newMetrics(o)
 	return o

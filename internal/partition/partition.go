@@ -11,6 +11,12 @@ type ID uint32
 // Of returns the partition of a key, in a cluster of count partitions.
 func Of(key row.Key, count int) ID { return ID(uint64(key) % uint64(count)) }
 
+// Shape is what decides where a row lives. It is fixed for the life of a cluster.
+type Shape struct{ Partitions, Groups int }
+
+// GroupOf returns the Raft group that orders a key's changes.
+func (s Shape) GroupOf(key row.Key) int { return Of(key, s.Partitions).Group(s.Groups) }
+
 // All lists the partitions of a cluster that has count of them.
 func All(count int) []ID {
 	all := make([]ID, count)

@@ -62,7 +62,7 @@ func Open(options Options) (*Node, error) {
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
 	}
-	shape := link.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
+	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
 	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
