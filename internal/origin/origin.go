@@ -115,26 +115,12 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Credentials, log *slog.Logger) *origin {
 	cluster := watcher.Current()
+	options := cluster.Replica(replica.Origin, cluster.Origin.Site, self)
+	options.Regions, options.Log = cluster.RegionNames(), log
 	o := &origin{
-		self: replica.Identity{
-			Cluster: cluster.Fingerprint(), Name: self.Name, Site: cluster.Origin.Site, Address: self.Address,
-			Role: replica.Origin, Incarnation: rand.Uint64(),
-		},
-		shape: cluster.Shape(),
-		log:   log, watcher: watcher, credentials: credentials, intake: newIntake(),
+		self: options.Self, shape: cluster.Shape(), replica: replica.New(options),
+		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
-	o.replica = replica.New(replica.Options{
-		Self:       o.self,
-		Partitions: cluster.Partitions,
-		Target:     cluster.Staleness.Target,
-		Bound:      cluster.Staleness.Bound,
-		Policy:     cluster.Feeds.Policy,
-		Delta:      cluster.Feeds.Delta,
-		FeedMemory: cluster.Feeds.Memory,
-		Regions:    cluster.RegionNames(),
-		Inherits:   cluster.Inherits(),
-		Log:        log,
-	})
 	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.metrics = newMetrics(o)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -135,26 +134,13 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		pair := cluster.RelaysOf(r.region, p)
 		return []string{pair[0].Name, pair[1].Name}
 	}
+	options := cluster.Replica(replica.Relay, r.region.Name, r.self)
+	options.Relays, options.Log = holders, log
+	options.Route = func(p partition.ID, view route.View) route.Choice {
+		return r.plan.Load().Choose(r.region.Name, p, view)
+	}
 	return regional.Options{
-		Replica: replica.Options{
-			Self: replica.Identity{
-				Cluster: cluster.Fingerprint(), Name: r.self.Name, Site: r.region.Name, Address: r.self.Address,
-				Role: replica.Relay, Incarnation: rand.Uint64(),
-			},
-			Partitions: cluster.Partitions,
-			Target:     cluster.Staleness.Target,
-			Bound:      cluster.Staleness.Bound,
-			Policy:     cluster.Feeds.Policy,
-			Delta:      cluster.Feeds.Delta,
-			NoRefill:   cluster.Feeds.NoRefill,
-			FeedMemory: cluster.Feeds.Memory,
-			Relays:     holders,
-			Inherits:   cluster.Inherits(),
-			Route: func(p partition.ID, view route.View) route.Choice {
-				return r.plan.Load().Choose(r.region.Name, p, view)
-			},
-			Log: log,
-		},
+		Replica: options,
 		Holds: slices.DeleteFunc(partition.All(cluster.Partitions), func(p partition.ID) bool {
 			return !slices.Contains(holders(p), r.self.Name)
 		}),
