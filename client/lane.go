@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/leader"
 )
@@ -154,10 +156,10 @@ func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 }
 
 // stream sends all unacknowledged parts, and then new ones, until something fails.
-func (l *lane) stream(ctx context.Context, node freshetv1.PublishServiceClient) error {
+func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := node.PublishToGroup(ctx)
+	stream, err := freshetv1.NewPublishServiceClient(node).PublishToGroup(ctx)
 	if err != nil {
 		return err
 	}

@@ -23,8 +23,8 @@ import (
 func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (version uint64, err error) {
 	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
 	var unknown error
-	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader freshetv1.PublishServiceClient) error {
-		stream, err := leader.PublishToGroup(ctx)
+	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
+		stream, err := freshetv1.NewPublishServiceClient(leader).PublishToGroup(ctx)
 		if err != nil {
 			return err
 		}
@@ -70,8 +70,8 @@ func (f *Finder) Read(ctx context.Context, shape partition.Shape, name string, t
 	for _, part := range (batch.Batch{Table: table, Deletes: ids}).Split(shape, batch.PartRows(table)) {
 		request := &freshetv1.ReadRequest{Table: name, Ids: part.Deletes, LocalOnly: true}
 		calls.Go(func() error {
-			return f.Do(ctx, part.Group, func(ctx context.Context, leader freshetv1.PublishServiceClient) error {
-				answer, err := leader.Read(ctx, request)
+			return f.Do(ctx, part.Group, func(ctx context.Context, leader *grpc.ClientConn) error {
+				answer, err := freshetv1.NewPublishServiceClient(leader).Read(ctx, request)
 				if err != nil {
 					return err
 				}
@@ -96,7 +96,7 @@ func Ask[Request, Response any](
 	ctx context.Context, f *Finder, group int,
 	call func(freshetv1.TableServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	err = f.do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
+	err = f.Do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
 		response, err = call(freshetv1.NewTableServiceClient(leader), ctx, request)
 		return err
 	})

@@ -45,15 +45,15 @@ type Finder struct {
 
 // claims is a node's last word on one connection.
 type claims struct {
-	client *grpc.ClientConn
-	terms  map[uint32]uint64
+	connection *grpc.ClientConn
+	terms      map[uint32]uint64
 }
 
 // reign is a time during which a group has one leader, or none.
 type reign struct {
-	client *grpc.ClientConn // nil for none
-	ctx    context.Context
-	end    context.CancelFunc
+	connection *grpc.ClientConn // nil for none
+	ctx        context.Context
+	end        context.CancelFunc
 }
 
 // NewFinder starts to watch the given origin nodes, and any that they name.
@@ -74,18 +74,12 @@ func (f *Finder) Close() {
 
 // Do makes a call to a group's leader, again and again, until it succeeds,
 // fails for good, or ctx ends. The call must be safe to repeat.
-func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, freshetv1.PublishServiceClient) error) error {
-	return f.do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) error {
-		return call(ctx, freshetv1.NewPublishServiceClient(leader))
-	})
-}
-
-func (f *Finder) do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
+func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
 	for {
 		reign := f.current(group)
 		var err error
 		var pause <-chan time.Time
-		if reign.client == nil {
+		if reign.connection == nil {
 			if err = f.whyNoLeader(); status.Code(err) == codes.PermissionDenied {
 				return err
 			}
@@ -93,7 +87,7 @@ func (f *Finder) do(ctx context.Context, group int, call func(context.Context, *
 		} else {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(reign.ctx, cancel)
-			err = call(attempt, reign.client)
+			err = call(attempt, reign.connection)
 			release()
 			cancel()
 			if !Passing(err) {
@@ -138,21 +132,21 @@ func (f *Finder) current(group int) *reign {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.reigns[group] == nil {
-		r := &reign{client: f.highestClaim(group)}
+		r := &reign{connection: f.highestClaim(group)}
 		r.ctx, r.end = context.WithCancel(f.ctx)
 		f.reigns[group] = r
 	}
 	return f.reigns[group]
 }
 
-func (f *Finder) highestClaim(group int) (client *grpc.ClientConn) {
+func (f *Finder) highestClaim(group int) (connection *grpc.ClientConn) {
 	var highest uint64
 	for _, node := range f.nodes {
 		if node != nil && node.terms[uint32(group)] > highest {
-			client, highest = node.client, node.terms[uint32(group)]
+			connection, highest = node.connection, node.terms[uint32(group)]
 		}
 	}
-	return client
+	return connection
 }
 
 func (f *Finder) watchAll(addresses []string) {
@@ -207,7 +201,7 @@ func (f *Finder) record(address string, node *claims, origins []string) {
 	f.nodes[address] = node
 	f.watchAll(origins)
 	for group, reign := range f.reigns {
-		if f.highestClaim(group) != reign.client {
+		if f.highestClaim(group) != reign.connection {
 			reign.end()
 			delete(f.reigns, group)
 		}

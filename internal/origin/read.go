@@ -7,7 +7,9 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/group"
+	"github.com/larkfeed/freshet/internal/ledger"
 	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/row"
 )
 
@@ -49,13 +51,12 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 		keys[number], places[number] = append(keys[number], key), append(places[number], i)
 	}
 	response := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
-	for number, ledger := range o.ledgers {
+	for number := range o.ledgers {
 		if len(keys[number]) == 0 {
 			continue
 		}
-		// The view is taken first, so that rows loaded or dropped after the barrier cannot pass for confirmed.
-		view := ledger.View()
-		if err := o.groups.barrier(ctx, number); err != nil {
+		view, err := o.confirmedView(ctx, number)
+		if err != nil {
 			return nil, err
 		}
 		if !view.Read(table, keys[number], func(i int, r row.Row) {
@@ -66,4 +67,20 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 		}
 	}
 	return response, nil
+}
+
+// confirmedView returns the rows of a group that this node leads, once they include all that was published before the call.
+func (o *origin) confirmedView(ctx context.Context, number int) (ledger.View, error) {
+	// The view is taken first, so that rows loaded or dropped after the barrier cannot pass for confirmed.
+	view := o.ledgers[number].View()
+	return view, o.groups.barrier(ctx, number)
+}
+
+// useConfirmed lends one partition's copy from a confirmedView.
+func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*replica.Copy)) error {
+	view, err := o.confirmedView(ctx, p.Group(o.shape.Groups))
+	if err == nil && !view.Use(p, use) {
+		return group.ErrNotLeader
+	}
+	return err
 }

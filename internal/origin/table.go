@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/group"
 	"github.com/larkfeed/freshet/internal/ledger"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/replica"
@@ -58,19 +57,6 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 		page.Next, page.AsOf = uint64(next), uint64(frontier)
 	})
 	return page, asStatus(err)
-}
-
-// useConfirmed lends the copy of a partition that this node leads, once it has all that was published before the call.
-func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*replica.Copy)) error {
-	number := p.Group(o.shape.Groups)
-	view := o.ledgers[number].View() // taken first, as in readLocally
-	if err := o.groups.barrier(ctx, number); err != nil {
-		return err
-	}
-	if !view.Use(p, use) {
-		return group.ErrNotLeader
-	}
-	return nil
 }
 
 // Drop is part of the TableService.
