@@ -5,6 +5,7 @@
 package clock
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,4 +19,14 @@ func Now() time.Duration {
 		panic("clock: " + err.Error()) // without a clock no answer can be proved fresh
 	}
 	return time.Duration(reading.Nano())
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/clock"
 )
 
 const (
@@ -87,10 +88,8 @@ func repeat(ctx context.Context, start time.Time, every time.Duration, output io
 	var second tally
 	for turn := 1; ; turn++ {
 		due := time.Duration(turn) * every
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, time.Until(start.Add(due))) {
 			return nil
-		case <-time.After(time.Until(start.Add(due))):
 		}
 		done, err := work(turn)
 		if err != nil {

@@ -18,8 +18,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/checkpoint"
+	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/row"
 	"github.com/larkfeed/freshet/internal/trust"
 )
@@ -103,7 +103,7 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 				d.log.Warn("a relay does not answer; trying on", "error", err)
 			}
 		}
-		if !regional.Sleep(ctx, askRest+rand.N(askRest)) {
+		if !clock.Sleep(ctx, askRest+rand.N(askRest)) {
 			return nil, nil
 		}
 	}
@@ -122,7 +122,7 @@ func (d *directory) follow(ctx context.Context) {
 	}); err != nil {
 		d.log.Warn("cannot remember the region's relays", "error", err)
 	}
-	for regional.Sleep(ctx, askRest) {
+	for clock.Sleep(ctx, askRest) {
 		select {
 		case <-ctx.Done():
 		case <-d.wanted:

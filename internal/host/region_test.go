@@ -18,7 +18,6 @@ import (
 	"github.com/larkfeed/freshet/internal/local"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/port"
-	"github.com/larkfeed/freshet/internal/regional"
 	"github.com/larkfeed/freshet/internal/relay"
 	"github.com/larkfeed/freshet/internal/replica"
 	"github.com/larkfeed/freshet/internal/row"
@@ -128,7 +127,7 @@ func (r *region) startOrigin(listener *port.Port) {
 	r.run(listener.Serve)
 	r.run(func(ctx context.Context) error { return exchange.Run(ctx, listener.Feeds) })
 	r.run(func(ctx context.Context) error {
-		for regional.Sleep(ctx, 50*time.Millisecond) {
+		for clock.Sleep(ctx, 50*time.Millisecond) {
 			r.mutex.Lock()
 			for _, p := range partition.All(partitions) {
 				r.origin.Copy(p).Confirm(r.version, clock.Now())

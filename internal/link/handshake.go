@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/replica"
 )
 
@@ -74,12 +75,10 @@ func (x *Exchange) keepDialled(ctx context.Context, remote Remote) {
 			x.log.Warn("cannot connect; still trying", "peer", remote.Name, "address", remote.Address, "reason", err)
 			complainedAt = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, retry/2+rand.N(retry/2)) {
 			return
-		case <-time.After(retry/2 + rand.N(retry/2)):
-			retry = min(2*retry, lastRetry)
 		}
+		retry = min(2*retry, lastRetry)
 	}
 }
 

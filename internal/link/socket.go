@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/budget"
+	"github.com/larkfeed/freshet/internal/clock"
 )
 
 // silence is how long a connection may bring nothing. Peers ping twice a second.
@@ -119,10 +120,7 @@ func (s *socket) Close() {
 // Read fails after a silence. It is no faster than the budget can acknowledge.
 func (s *socket) Read(p []byte) (int, error) {
 	if s.rest > 0 {
-		select {
-		case <-time.After(min(s.rest, silence)):
-		case <-s.ctx.Done():
-		}
+		clock.Sleep(s.ctx, min(s.rest, silence))
 	}
 	// The context is checked second, in case this deadline has replaced that of interrupt.
 	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(silence)), context.Cause(s.ctx)); err != nil {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/partition"
 	"github.com/larkfeed/freshet/internal/trust"
@@ -208,10 +209,8 @@ func (c *Cluster) Await(ctx context.Context, check func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("%w: %w", ctx.Err(), last)
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

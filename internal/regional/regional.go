@@ -131,13 +131,13 @@ func (n *Node) load(ctx context.Context) {
 func (n *Node) keepSaved(ctx context.Context) {
 	for ctx.Err() == nil {
 		if !n.Cache.SaveNext(clock.Now()) {
-			Sleep(ctx, pollEvery)
+			clock.Sleep(ctx, pollEvery)
 		}
 	}
 }
 
 func (n *Node) logReadiness(ctx context.Context) {
-	for wasReady := false; Sleep(ctx, pollEvery); {
+	for wasReady := false; clock.Sleep(ctx, pollEvery); {
 		err := n.Ready()
 		if err == nil && !wasReady {
 			n.log.Info("ready")
@@ -145,15 +145,5 @@ func (n *Node) logReadiness(ctx context.Context) {
 			n.log.Warn("no longer ready", "reason", err)
 		}
 		wasReady = err == nil
-	}
-}
-
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/clock"
 )
 
 // Others says what becomes of a table's rows that the files do not have.
@@ -160,9 +161,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 	if m.publisher == nil || count == 0 {
 		return nil
 	}
-	select {
-	case <-time.After(m.pause(8*count + len(rows.Values))):
-	case <-ctx.Done():
+	if !clock.Sleep(ctx, m.pause(8*count+len(rows.Values))) {
 		return ctx.Err()
 	}
 	_, err := patiently(ctx, m.publisher.Publish, rows)

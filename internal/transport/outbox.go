@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/clock"
 	"github.com/larkfeed/freshet/internal/group"
 )
 
@@ -64,10 +65,8 @@ func (t *Transport) keepSending(ctx context.Context, node, address string, o *ou
 			reported = r
 			t.options.Log.Error("cannot talk with an origin node", "node", node, "address", address, "error", r)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, redialPause) {
 			return
-		case <-time.After(redialPause):
 		}
 	}
 }
