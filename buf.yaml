@@ -5,5 +5,9 @@ modules:
     lint:
       use: [BASIC]
       except: [PACKAGE_DIRECTORY_MATCH]
+  - path: internal/status/report
+    lint:
+      use: [BASIC]
+      except: [PACKAGE_DIRECTORY_MATCH]
 lint:
   use: [STANDARD]

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: freshet/report/v1/report.proto
+// source: report.proto
 
 // What nodes tell each other so that status can be shown. This is not for
 // clients, who get the sum of it from freshet.v1.OperatorService.
@@ -164,5 +164,5 @@ var ReportService_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "freshet/report/v1/report.proto",
+	Metadata: "report.proto",
 }
