@@ -82,8 +82,8 @@ func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error
 // Open returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
 func Open(wall time.Time, stamp Stamp) ([]byte, error) { return stamp.begin(kindOpen, wall, head{}, 0) }
 
-// Drop returns the entry that deletes all of a table's rows in a group.
-func Drop(wall time.Time, table row.Table) ([]byte, error) {
+// DropTable returns the entry that deletes all of a table's rows in a group.
+func DropTable(wall time.Time, table row.Table) ([]byte, error) {
 	return Stamp{}.begin(kindDrop, wall, head{Table: table}, 0)
 }
 

@@ -80,7 +80,7 @@ func (l *Ledger) Drop() {
 	l.swapping.Lock()
 	defer l.swapping.Unlock()
 	for i := range l.copies {
-		l.node.Drop(l.partition(i))
+		l.node.Release(l.partition(i))
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.incarnation++

@@ -28,16 +28,16 @@ type socket struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc // ends every read, write and wait
 
-	conn   *net.TCPConn
-	outbox bytes.Buffer  // bytes waiting for a turn
-	lane   *lane         // nil inside a site
-	rest   time.Duration // before the next read
-	tally  tally
-	cipher *cipher // nil without TLS
+	conn    *net.TCPConn
+	outbox  bytes.Buffer  // bytes waiting for a turn
+	lane    *lane         // nil inside a site
+	rest    time.Duration // before the next read
+	counted ownCounts
+	cipher  *cipher // nil without TLS
 }
 
-// tally is what the process itself can count of a connection.
-type tally struct{ written, writes, read, reads atomic.Uint64 }
+// ownCounts is what the process itself can count of a connection.
+type ownCounts struct{ written, writes, read, reads atomic.Uint64 }
 
 func newSocket(ctx context.Context) *socket {
 	s := new(socket)
@@ -98,7 +98,7 @@ func (s *socket) watch() {
 		if counters, ok := kernelCounters(s.conn); ok {
 			return counters
 		}
-		return s.tally.estimate()
+		return s.counted.estimate()
 	})
 }
 
@@ -127,8 +127,8 @@ func (s *socket) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := s.conn.Read(p)
-	s.tally.read.Add(uint64(n))
-	s.tally.reads.Add(1)
+	s.counted.read.Add(uint64(n))
+	s.counted.reads.Add(1)
 	if s.lane != nil {
 		s.rest = s.lane.read(n)
 	}
@@ -183,17 +183,17 @@ func (s *socket) flush(limit int) error {
 		return nil
 	}
 	n, err := s.conn.Write(s.outbox.Next(limit))
-	s.tally.written.Add(uint64(n))
-	s.tally.writes.Add(1)
+	s.counted.written.Add(uint64(n))
+	s.counted.writes.Add(1)
 	return err
 }
 
 // estimate stands in for the kernel's counters where there are none. It assumes
 // small segments, the longest headers, an acknowledgement for every segment
 // received, and that a fifth is sent twice. Heavier loss than that goes uncounted.
-func (t *tally) estimate() budget.Counters {
+func (c *ownCounts) estimate() budget.Counters {
 	const segment, header = 1200, 114
-	sent, read := t.written.Load()*6/5, t.read.Load()
-	segments := (sent+read)/segment + t.writes.Load() + t.reads.Load()
+	sent, read := c.written.Load()*6/5, c.read.Load()
+	segments := (sent+read)/segment + c.writes.Load() + c.reads.Load()
 	return budget.Counters{Sent: sent, Received: read, Segments: uint32(segments), Segment: segment, Header: header}
 }

@@ -6,16 +6,15 @@ import (
 	"github.com/larkfeed/freshet/internal/route"
 )
 
-// In tenths of the staleness target:
 const (
 	// A move costs bases and read rates, so a better site must have been in sight for divertAfter.
-	divertAfter patience = 1
+	divertAfter tenths = 1
 	// Moves are spaced so that each shows in the ages, and all of a relay's partitions would take divertAll.
-	divertAll patience = 10
+	divertAll tenths = 10
 	// A new sender dates the whole backlog at the frontier, which then stands still though the link is sound.
-	settling patience = 6
+	settling tenths = 6
 	// After divertFor the planned link is tried again, since only load shows whether it is still slow.
-	divertFor patience = 30
+	divertFor tenths = 30
 )
 
 // reconnection is how long timeouts and elections can make a sound link look slow, however short the target.

@@ -123,17 +123,17 @@ func (n *Node) Copy(id partition.ID) *Copy {
 	return n.copies[id].Load()
 }
 
-// Drop frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
-func (n *Node) Drop(id partition.ID) {
+// Release frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
+func (n *Node) Release(id partition.ID) {
 	if c := n.copies[id].Swap(nil); c != nil {
 		c.close()
 	}
 }
 
-// Close drops every copy.
+// Close releases every copy.
 func (n *Node) Close() {
 	for c := range n.held {
-		n.Drop(c.id)
+		n.Release(c.id)
 	}
 }
 

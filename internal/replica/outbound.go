@@ -98,7 +98,7 @@ func (c *Copy) attachFeed(out *outbound, preferred bool) bool {
 	return true
 }
 
-func (c *Copy) closeOutbound(out *outbound, keep patience) {
+func (c *Copy) closeOutbound(out *outbound, keep tenths) {
 	if out.sender != nil {
 		out.sender.Close()
 	}

@@ -152,7 +152,7 @@ func TestARegionAheadOfTheOriginGoesStale(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	p.origin.Drop(0)
+	p.origin.Release(0)
 	p.origin.Hold(p.now, 0).SetLeading(true)
 	for range 3 {
 		p.publish(5)

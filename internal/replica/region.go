@@ -24,20 +24,20 @@ type regionFeed struct {
 	fed time.Duration
 
 	// On a relay: how long to keep the feed without a session, and when that runs out.
-	keep    patience
+	keep    tenths
 	expires time.Duration
 }
 
-// patience is a time, in tenths of the staleness target.
-type patience int
+// tenths is a time, counted in tenths of the staleness target.
+type tenths int
 
-func (p patience) of(target time.Duration) time.Duration { return target / 10 * time.Duration(p) }
+func (t tenths) of(target time.Duration) time.Duration { return target / 10 * time.Duration(t) }
 
 const (
 	// keepForSibling covers the moment in which a region's relays change places.
-	keepForSibling patience = 1
+	keepForSibling tenths = 1
 	// keepThroughCut keeps the bases that a returning region will need.
-	keepThroughCut patience = 60
+	keepThroughCut tenths = 60
 )
 
 func (c *contents) region(site string) *regionFeed {

@@ -202,7 +202,7 @@ func TestAHostThatRestartsIsCountedBeforeItHasChosenARelay(t *testing.T) {
 }
 
 func TestAGaugeFollowsACatchUp(t *testing.T) {
-	var g gauge
+	var g linkTrend
 	var part *report.Link
 	for second := range 20 {
 		feeds := []replica.FeedStatus{{Site: "eu", Receiver: "r1", OverdueRows: 1000 - 10*second}, {Site: "us", Receiver: "r9", OverdueRows: 7}}

@@ -52,7 +52,7 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 
 // Run watches the node's links until ctx ends.
 func (o *Origin) Run(ctx context.Context) {
-	links := gauges{}
+	links := linkTrends{}
 	o.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		o.sender.Store(o.node.observeSender(now, state, links))
 		o.relays.hear(now, state.Peers)

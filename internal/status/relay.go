@@ -16,7 +16,7 @@ import (
 type Relay struct {
 	node       Node
 	partitions int
-	links      gauges
+	links      linkTrends
 	audits     auditLog
 	unserved   atomic.Int64
 
@@ -26,7 +26,7 @@ type Relay struct {
 
 // NewRelay returns a monitor for a relay in a cluster of that many partitions.
 func NewRelay(node Node, partitions int) *Relay {
-	return &Relay{node: node, partitions: partitions, links: gauges{}, audits: auditLog{}, hosts: roster{}}
+	return &Relay{node: node, partitions: partitions, links: linkTrends{}, audits: auditLog{}, hosts: roster{}}
 }
 
 // Run reports until ctx ends.

@@ -8,17 +8,17 @@ import (
 	"github.com/larkfeed/freshet/internal/status/report"
 )
 
-// gauges turns the counters of a node's links into rates. They are by the site at the far end.
-type gauges map[string]*gauge
+// linkTrends turns the counters of a node's links into rates. They are by the site at the far end.
+type linkTrends map[string]*linkTrend
 
-type gauge struct {
+type linkTrend struct {
 	sent, overdue trend
 	overduePeak   uint64
 	budget        float64
 }
 
 // observeSender describes an origin node or a relay as a sender to other sites.
-func (n Node) observeSender(now time.Duration, state replica.Status, links gauges) *report.Sender {
+func (n Node) observeSender(now time.Duration, state replica.Status, links linkTrends) *report.Sender {
 	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble()}
 	var feeds []replica.FeedStatus
 	for _, held := range state.Copies {
@@ -32,7 +32,7 @@ func (n Node) observeSender(now time.Duration, state replica.Status, links gauge
 	}
 	for _, usage := range n.Exchange.Usage() {
 		if links[usage.Site] == nil {
-			links[usage.Site] = &gauge{}
+			links[usage.Site] = &linkTrend{}
 		}
 		part := links[usage.Site].observe(now, usage, feeds)
 		if n.Self.Role != replica.Origin {
@@ -43,9 +43,9 @@ func (n Node) observeSender(now time.Duration, state replica.Status, links gauge
 	return sender
 }
 
-func (g *gauge) observe(now time.Duration, usage link.Usage, feeds []replica.FeedStatus) *report.Link {
-	if usage.Budget != g.budget { // what was sent under another budget says nothing of this one's use
-		g.budget, g.sent = usage.Budget, trend{}
+func (t *linkTrend) observe(now time.Duration, usage link.Usage, feeds []replica.FeedStatus) *report.Link {
+	if usage.Budget != t.budget { // what was sent under another budget says nothing of this one's use
+		t.budget, t.sent = usage.Budget, trend{}
 	}
 	part := &report.Link{To: usage.Site, BudgetBitsPerSecond: usage.Budget}
 	for _, feed := range feeds {
@@ -58,11 +58,11 @@ func (g *gauge) observe(now time.Duration, usage link.Usage, feeds []replica.Fee
 			part.OverdueRows += uint64(feed.OverdueRows)
 		}
 	}
-	if part.OverdueRows == 0 || part.OverdueRows > g.overduePeak {
-		g.overduePeak = part.OverdueRows
+	if part.OverdueRows == 0 || part.OverdueRows > t.overduePeak {
+		t.overduePeak = part.OverdueRows
 	}
-	part.OverduePeak = g.overduePeak
-	part.UsedBitsPerSecond = float32(8 * g.sent.add(now, float64(usage.Bytes)))
-	part.GainRowsPerSecond = float32(-g.overdue.add(now, float64(part.OverdueRows)))
+	part.OverduePeak = t.overduePeak
+	part.UsedBitsPerSecond = float32(8 * t.sent.add(now, float64(usage.Bytes)))
+	part.GainRowsPerSecond = float32(-t.overdue.add(now, float64(part.OverdueRows)))
 	return part
 }

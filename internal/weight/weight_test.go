@@ -76,8 +76,8 @@ func TestCompareAgreesWithUnpack(t *testing.T) {
 		}
 		for _, c := range [][2]float64{
 			{float64(Compare(format, a, b).Sizes), sizes},
-			{float64(Distance(format, a, b)), distance},
-			{float64(Distance(format, nil, a)), norm},
+			{float64(Compare(format, a, b).Squares), distance},
+			{float64(Compare(format, nil, a).Squares), norm},
 		} {
 			if math.Abs(c[0]-c[1]) > 1e-5*c[1]+1e-30 {
 				t.Fatalf("got %g, want %g", c[0], c[1])

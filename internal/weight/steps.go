@@ -16,9 +16,6 @@ func (s *Steps) add(step float32) {
 	s.Squares += step * step
 }
 
-// Distance returns the squared Euclidean distance between two rows, as for Compare.
-func Distance(format row.Format, a, b []byte) float32 { return Compare(format, a, b).Squares }
-
 // Compare sums the steps between two packed rows of the same length.
 // A nil row is all zeros.
 func Compare(format row.Format, a, b []byte) Steps {
