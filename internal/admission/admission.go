@@ -45,7 +45,7 @@ type Gate struct {
 	read   atomic.Int64 // rows, ever
 	room   room
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// calls holds the open ones, and some that have ended. To be told of each end would cost a goroutine.
 	calls []context.Context
 }
@@ -82,8 +82,8 @@ func From(ctx context.Context) *Call {
 
 // Enter counts a call until its context ends. It comes before the request is read.
 func (g *Gate) Enter(ctx context.Context) (context.Context, error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if len(g.calls) == min(cap(g.calls), g.limits.Calls) {
 		g.calls = slices.DeleteFunc(g.calls, func(call context.Context) bool { return call.Err() != nil })
 	}
@@ -112,7 +112,7 @@ func (c *Call) Begin(rows, bytes int) ([]byte, error) {
 
 // Unsent returns the bytes of the buffers that have not come back.
 func (g *Gate) Unsent() int64 {
-	g.room.mutex.Lock()
-	defer g.room.mutex.Unlock()
+	g.room.mu.Lock()
+	defer g.room.mu.Unlock()
 	return g.limits.UnsentBytes - g.room.free
 }

@@ -25,7 +25,7 @@ const (
 type room struct {
 	pools [bits.UintSize << stepBits]sync.Pool // by size class
 
-	mutex     sync.Mutex
+	mu        sync.Mutex
 	free      int64
 	held      map[*peer.Peer]int64 // none is zero
 	collected time.Time
@@ -69,8 +69,8 @@ func (r *room) take(client *peer.Peer, length int) *Buffer {
 }
 
 func (r *room) lend(client *peer.Peer, bytes int64) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.held[client] >= r.free {
 		// Only a collection finds the buffers of broken connections, and a host that refuses makes little garbage.
 		if time.Since(r.collected) > collectEvery {
@@ -86,8 +86,8 @@ func (r *room) lend(client *peer.Peer, bytes int64) bool {
 
 func (l *loan) repay() {
 	r := l.room
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.free += l.bytes
 	if r.held[l.client] -= l.bytes; r.held[l.client] == 0 {
 		delete(r.held, l.client)

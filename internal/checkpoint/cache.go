@@ -36,7 +36,7 @@ type Cache struct {
 	lock   io.Closer
 	signed bool
 
-	mutex  sync.Mutex // guards the fields below, and each file's failure
+	mu     sync.Mutex // guards the fields below, and each file's failure
 	files  []*file    // by partition; nil where none is held
 	totals Totals
 }
@@ -95,16 +95,16 @@ func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.discard(f.name, err)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.files[p] = f
 }
 
 func (c *Cache) discard(name string, cause error) {
 	c.log.Warn("discarded a damaged file; it will be made anew", "file", name, "error", cause)
 	_ = c.folder.Remove(name) // only to free space: a save replaces it anyway
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.totals.Discarded++
 }
 
@@ -149,8 +149,8 @@ func (c *Cache) save(f *file) {
 	if err != nil && c.Trouble() == nil {
 		c.log.Error("cannot write a checkpoint; serving goes on from memory", "file", f.name, "error", err)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	f.failure = err
 	c.totals.BytesWritten += written
 	if err == nil {
@@ -179,8 +179,8 @@ func (c *Cache) write(f *file) (written uint64, err error) {
 
 // Trouble returns why some partition could not be saved, until it is.
 func (c *Cache) Trouble() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, f := range c.files {
 		if f != nil && f.failure != nil {
 			return fmt.Errorf("cannot write checkpoints (%w): rows are still served, but a restart will be slow and tombstones are kept; free or replace the disk", f.failure)
@@ -191,8 +191,8 @@ func (c *Cache) Trouble() error {
 
 // Totals returns the counts so far.
 func (c *Cache) Totals() Totals {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.totals
 }
 

@@ -30,7 +30,7 @@ const (
 type Pacer struct {
 	lookedUp atomic.Int64 // when, by clock.Now
 
-	mutex sync.Mutex // held through a rest, so that all chores share it
+	mu    sync.Mutex // held through a rest, so that all chores share it
 	shift shift
 }
 
@@ -46,8 +46,8 @@ func (p *Pacer) Done(began time.Duration) {
 	if now-time.Duration(p.lookedUp.Load()) > idleAfter {
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.shift.work(now, now-began) {
 		time.Sleep(rest)
 		p.shift.rested = clock.Now()

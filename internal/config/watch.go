@@ -24,7 +24,7 @@ type Watcher struct {
 	log  *slog.Logger
 	seen []byte // the text last acted on; only Run touches it
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	current *Config
 	refusal error
 }
@@ -40,15 +40,15 @@ func Watch(path string, log *slog.Logger) (*Watcher, error) {
 
 // Current returns the newest configuration that was accepted.
 func (w *Watcher) Current() *Config {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.current
 }
 
 // Refusal returns why the file as it stands is not in force, or nil if it is.
 func (w *Watcher) Refusal() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.refusal == nil {
 		return nil
 	}
@@ -105,14 +105,14 @@ func (w *Watcher) reload(text []byte, apply func(*Config)) {
 		apply(next)
 		w.log.Info("reloaded the configuration", "path", w.path)
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.current, w.refusal = next, nil
 }
 
 func (w *Watcher) refuse(err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.refusal == nil || w.refusal.Error() != err.Error() {
 		w.log.Error("kept the old configuration", "error", err)
 	}

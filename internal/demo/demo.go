@@ -50,8 +50,8 @@ type Options struct {
 
 type demo struct {
 	Options
-	// mutex guards the switches and, once the page is served, the cluster's processes.
-	mutex    sync.Mutex
+	// mu guards the switches and, once the page is served, the cluster's processes.
+	mu       sync.Mutex
 	switches []*powerSwitch
 	cluster  *local.Cluster
 
@@ -190,8 +190,8 @@ func (d *demo) watch(ctx context.Context, listener net.Listener) error {
 
 // tend passes on edits of the configuration, and fails if a process has stopped by itself.
 func (d *demo) tend() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	_ = d.cluster.SpreadConfig() // an editor may be replacing the file just now
 	return d.cluster.Err()
 }

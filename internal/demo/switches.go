@@ -63,14 +63,14 @@ func (d *demo) newPage() *page.Page {
 }
 
 func (d *demo) listSwitches(w http.ResponseWriter, _ *http.Request) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	_ = json.NewEncoder(w).Encode(d.switches) // fails only if the browser has gone
 }
 
 func (d *demo) flip(w http.ResponseWriter, name string, on bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	i := slices.IndexFunc(d.switches, func(s *powerSwitch) bool { return s.Name == name })
 	if i < 0 {
 		http.Error(w, "no such switch: name a region or a node, such as europe, origin-1 or asia-host-2", http.StatusNotFound)
@@ -87,8 +87,8 @@ func (d *demo) flip(w http.ResponseWriter, name string, on bool) {
 
 // stop ends every process, and takes the switches away so that none is started again.
 func (d *demo) stop() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.switches = nil
 	d.cluster.Stop()
 }

@@ -24,7 +24,7 @@ const clearScreen = "\x1b[H\x1b[2J"
 
 // meter adds up the tallies that a process prints. It is safe for concurrent use.
 type meter struct {
-	mutex         sync.Mutex
+	mu            sync.Mutex
 	partial       []byte // an unfinished line
 	latest, total tally
 	// reported is how much of its schedule the process has done.
@@ -32,8 +32,8 @@ type meter struct {
 }
 
 func (m *meter) Write(text []byte) (int, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.partial = append(m.partial, text...)
 	for {
 		line, rest, whole := bytes.Cut(m.partial, []byte("\n"))
@@ -50,8 +50,8 @@ func (m *meter) Write(text []byte) (int, error) {
 }
 
 func (m *meter) read() (latest, total tally) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return m.latest, m.total
 }
 

@@ -27,7 +27,7 @@ const (
 // Memory is an FS that keeps no more promises than the interface makes.
 // It is deterministic: all chance comes from the caller.
 type Memory struct {
-	mutex sync.Mutex
+	mu    sync.Mutex
 	names map[string]*contents
 	// durable is names as of the last SyncFolder, and pending the changes since.
 	durable  map[string]*contents
@@ -62,8 +62,8 @@ func NewMemory() *Memory {
 // was synced, and a random share of the sectors and names that were not.
 // The receiver is not changed, so its users cannot reach the result.
 func (m *Memory) Crash(random *rand.Rand) *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	share := min(max(1.5*random.Float64()-0.25, 0), 1) // none and all are likely too
 	survives := func() bool { return random.Float64() < share }
 	names := maps.Clone(m.durable)
@@ -77,8 +77,8 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 
 // Clone returns a copy of all that was written, as a backup would hold it.
 func (m *Memory) Clone() *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return m.copyOf(m.names, func(file *contents) []byte { return slices.Clone(file.cached) })
 }
 
@@ -96,8 +96,8 @@ func (m *Memory) copyOf(names map[string]*contents, read func(*contents) []byte)
 // FlipBit damages a file at the given bit, modulo its length. It reports
 // false if the file is missing or empty.
 func (m *Memory) FlipBit(name string, bit uint64) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	file := m.names[name]
 	if file == nil || len(file.cached) == 0 {
 		return false
@@ -113,24 +113,24 @@ func (m *Memory) FlipBit(name string, bit uint64) bool {
 // SetCapacity limits the sum of the files' sizes. A write past it is cut short
 // and fails with ENOSPC.
 func (m *Memory) SetCapacity(bytes int64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.capacity = bytes
 }
 
 // Inject has fault called before each change, which fails if it returns an
 // error. It may call Crash. Nil ends the injection.
 func (m *Memory) Inject(fault func(operation Operation, name string) error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.fault = fault
 }
 
 // injected asks for a fault. The mutex must not be held.
 func (m *Memory) injected(operation Operation, name string) error {
-	m.mutex.Lock()
+	m.mu.Lock()
 	fault := m.fault
-	m.mutex.Unlock()
+	m.mu.Unlock()
 	if fault == nil {
 		return nil
 	}
@@ -141,8 +141,8 @@ func (m *Memory) injected(operation Operation, name string) error {
 func (m *Memory) change(operation Operation, name string, apply func() error) error {
 	err := m.injected(operation, name)
 	if err == nil {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
+		m.mu.Lock()
+		defer m.mu.Unlock()
 		err = apply()
 	}
 	if err != nil {
@@ -187,8 +187,8 @@ func (m *Memory) Create(name string) (File, error) {
 
 // Open implements FS.
 func (m *Memory) Open(name string) (File, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.names[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
@@ -207,8 +207,8 @@ func (m *Memory) Remove(name string) error {
 
 // List implements FS.
 func (m *Memory) List() ([]string, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return slices.Sorted(maps.Keys(m.names)), nil
 }
 
@@ -222,8 +222,8 @@ func (m *Memory) SyncFolder() error {
 
 // Lock implements FS.
 func (m *Memory) Lock() (io.Closer, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.locked {
 		return nil, ErrLocked
 	}
@@ -236,8 +236,8 @@ func (m *Memory) String() string { return "(in memory)" }
 type memoryLock struct{ folder *Memory }
 
 func (l memoryLock) Close() error {
-	l.folder.mutex.Lock()
-	defer l.folder.mutex.Unlock()
+	l.folder.mu.Lock()
+	defer l.folder.mu.Unlock()
 	l.folder.locked = false
 	return nil
 }

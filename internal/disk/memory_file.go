@@ -84,8 +84,8 @@ func (f *memoryFile) Write(p []byte) (int, error) {
 }
 
 func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.folder.mutex.Lock()
-	defer f.folder.mutex.Unlock()
+	f.folder.mu.Lock()
+	defer f.folder.mu.Unlock()
 	n := copy(p, f.cached[min(int(offset), len(f.cached)):])
 	if n < len(p) {
 		return n, io.EOF
@@ -110,8 +110,8 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *memoryFile) Size() (int64, error) {
-	f.folder.mutex.Lock()
-	defer f.folder.mutex.Unlock()
+	f.folder.mu.Lock()
+	defer f.folder.mu.Unlock()
 	return int64(len(f.cached)), nil
 }
 
@@ -126,8 +126,8 @@ func (f *memoryFile) Truncate(size int64) error {
 // still see them, the next Sync succeeds, and a crash loses them.
 func (f *memoryFile) Sync() error {
 	err := f.folder.injected(Sync, f.name)
-	f.folder.mutex.Lock()
-	defer f.folder.mutex.Unlock()
+	f.folder.mu.Lock()
+	defer f.folder.mu.Unlock()
 	defer clear(f.dirty)
 	if err != nil {
 		return &fs.PathError{Op: string(Sync), Path: f.name, Err: err}

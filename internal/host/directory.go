@@ -53,7 +53,7 @@ type directory struct {
 	// wanted has follow ask at once.
 	wanted chan struct{}
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// asked is closed, and replaced, when the next round of asking has ended.
 	asked   chan struct{}
 	trouble error
@@ -128,10 +128,10 @@ func (d *directory) follow(ctx context.Context) {
 		case <-d.wanted:
 		case <-time.After(followEvery/2 + rand.N(followEvery)):
 		}
-		d.mutex.Lock()
+		d.mu.Lock()
 		asked := d.asked
 		d.asked = make(chan struct{})
-		d.mutex.Unlock()
+		d.mu.Unlock()
 		d.refresh(ctx)
 		close(asked)
 	}
@@ -184,9 +184,9 @@ func (d *directory) table(ctx context.Context, name string) (row.Table, bool) {
 	if table, ok := d.cluster.Load().tables[name]; ok {
 		return table, true
 	}
-	d.mutex.Lock()
+	d.mu.Lock()
 	asked := d.asked
-	d.mutex.Unlock()
+	d.mu.Unlock()
 	select {
 	case d.wanted <- struct{}{}:
 	default:
@@ -200,15 +200,15 @@ func (d *directory) table(ctx context.Context, name string) (row.Table, bool) {
 }
 
 func (d *directory) setTrouble(err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.trouble = err
 }
 
 // Trouble returns what an operator should put right, or nil.
 func (d *directory) Trouble() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	return d.trouble
 }
 

@@ -56,7 +56,7 @@ type region struct {
 	stopRelay          [2]func()
 	origin             *replica.Node
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	version row.Version
 }
 
@@ -128,11 +128,11 @@ func (r *region) startOrigin(listener *port.Port) {
 	r.run(func(ctx context.Context) error { return exchange.Run(ctx, listener.Feeds) })
 	r.run(func(ctx context.Context) error {
 		for clock.Sleep(ctx, 50*time.Millisecond) {
-			r.mutex.Lock()
+			r.mu.Lock()
 			for _, p := range partition.All(partitions) {
 				r.origin.Copy(p).Confirm(r.version, clock.Now())
 			}
-			r.mutex.Unlock()
+			r.mu.Unlock()
 		}
 		return nil
 	})
@@ -145,8 +145,8 @@ func (r *region) publish(table row.Table, values map[uint64][]byte) uint64 {
 		p := partition.Of(table.Key(id), partitions)
 		writes[p] = append(writes[p], replica.Write{Table: table, Key: table.Key(id), Value: value})
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.version++
 	for _, p := range partition.All(partitions) {
 		r.origin.Copy(p).Commit(clock.Now(), r.version, writes[p])

@@ -18,7 +18,7 @@ type wire struct {
 	listener net.Listener
 	origin   *Process
 
-	mutex sync.Mutex
+	mu    sync.Mutex
 	whole context.Context // ends at a cut, and its connections with it
 	sever context.CancelFunc
 }
@@ -43,9 +43,9 @@ func (w *wire) accept() {
 		if err != nil {
 			return
 		}
-		w.mutex.Lock()
+		w.mu.Lock()
 		go w.carry(w.whole, near)
-		w.mutex.Unlock()
+		w.mu.Unlock()
 	}
 }
 
@@ -64,8 +64,8 @@ func (w *wire) carry(ctx context.Context, near net.Conn) {
 }
 
 func (w *wire) setCut(cut bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if cut {
 		w.sever()
 	} else if w.whole.Err() != nil {

@@ -16,7 +16,7 @@ const spanTargets, maxSamples = 3, 180
 
 // record is the latest status and the recent staleness. It is safe for concurrent use.
 type record struct {
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	status   *freshetv1.StatusResponse // the last that came
 	answered time.Time
 	failure  error // of the last attempt
@@ -54,8 +54,8 @@ func (r *record) span() time.Duration { return spanTargets * r.status.GetTarget(
 
 // add takes the outcome of one attempt. A failure leaves a gap in the charts.
 func (r *record) add(now time.Time, status *freshetv1.StatusResponse, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.failure = err; err == nil {
 		r.status, r.answered = status, now
 	}
@@ -75,8 +75,8 @@ func (r *record) add(now time.Time, status *freshetv1.StatusResponse, err error)
 }
 
 func (r *record) view(now time.Time) (v view, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.failure != nil {
 		v.Failure = r.failure.Error()
 	}

@@ -20,7 +20,7 @@ type Relay struct {
 	audits     auditLog
 	unserved   atomic.Int64
 
-	mutex sync.Mutex // guards hosts
+	mu    sync.Mutex // guards hosts
 	hosts roster
 }
 
@@ -40,14 +40,14 @@ func (r *Relay) Run(ctx context.Context) {
 
 // Hosts lists the hosts that the relay feeds. It may be called while Run runs.
 func (r *Relay) Hosts() []*freshetv1.Host {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	return r.hosts.list(clock.Now())
 }
 
 func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, peer := range state.Peers {
 		if said := (&report.Host{}); receive(peer, replica.Host, said) {
 			r.hosts.hear(now-peer.ReportAge, peer.Name, peer.Address, said)

@@ -19,7 +19,7 @@ const rememberSilent = 7 * 24 * time.Hour
 
 // hearing is what an origin node last heard from each relay. It is safe for concurrent use.
 type hearing struct {
-	mutex  sync.Mutex
+	mu     sync.Mutex
 	relays map[string]heard // by name
 }
 
@@ -31,8 +31,8 @@ type heard struct {
 }
 
 func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	next := map[string]heard{}
 	for name, old := range h.relays {
 		if old.connected = false; now-old.last < rememberSilent {
@@ -54,8 +54,8 @@ func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
 
 // reports returns the last report of each relay, by whether more are arriving.
 func (h *hearing) reports(now time.Duration) (current, silent []*report.Relay) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for name, relay := range h.relays {
 		said := &report.Relay{}
 		if proto.Unmarshal(relay.report, said) != nil || said.Sender.GetName() != name {
