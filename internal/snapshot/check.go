@@ -34,7 +34,8 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	}
 	c, byName, found := &contents{sources: sources, whole: manifest != nil}, map[string]client.Table{}, map[string]bool{}
 	for _, table := range chosen {
-		byName[table.Name], found[table.Name] = table, c.whole && slices.Contains(manifest.Tables, table.Name)
+		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.
+		byName[table.Name], found[table.Name] = table, c.whole && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
 	}
 	for _, s := range sources {
 		if err = s.readHeader(); err == nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/disk"
 )
@@ -44,6 +45,10 @@ type Piece struct {
 	Last  uint64 `json:"last_version,string"`
 	// Next is where the listing of the partition goes on, or zero if this is its last piece.
 	Next uint64 `json:"next,string"`
+}
+
+func (m *Manifest) listsAsEmpty(table string) bool {
+	return slices.Contains(m.Tables, table) && !slices.ContainsFunc(m.Pieces, func(p Piece) bool { return p.Table == table && p.Rows > 0 })
 }
 
 func (m *Manifest) write(folder disk.FS) error {
