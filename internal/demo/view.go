@@ -57,8 +57,8 @@ func (m *meter) read() (latest, total tally) {
 
 // pace describes a trainer. One that is late still reports whole seconds of its schedule, so its tally is no rate.
 func (m *meter) pace(elapsed time.Duration) string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if late := elapsed - m.reported; late > 3*time.Second {
 		return fmt.Sprintf("waits for the origin, and is %s late. Readers count that as staleness", late.Round(time.Second))
 	}
