@@ -14,8 +14,6 @@ type Readiness struct {
 	Outages []Outage `json:"outages"`
 	// Answered counts the probes that the host served.
 	Answered int64 `json:"answered"`
-	// Retired is set once the host was taken out of the cluster on purpose.
-	Retired bool `json:"retired,omitempty"`
 }
 
 // Outage lasts from the sending of a probe that failed to the next answer.
@@ -29,20 +27,12 @@ type Outage struct {
 // Probed notes the outcome of a probe. A host's probes must not overlap.
 func (r *Result) Probed(region, host string, sent, received time.Duration, failure error) {
 	h := entry(r.Readiness, host)
-	h.Region, h.Retired = region, false
+	h.Region = region
 	if failure == nil {
 		h.Answered++
 		h.endOutage(received)
 	} else if h.ReadyAt(Forever - 1) {
 		h.Outages = append(h.Outages, Outage{From: sent, To: Forever, Reason: failure.Error()})
-	}
-}
-
-// Retire notes that a host is no longer expected to answer.
-func (r *Result) Retire(host string, at time.Duration) {
-	if h := r.Readiness[host]; h != nil {
-		h.Retired = true
-		h.endOutage(at)
 	}
 }
 
@@ -59,7 +49,7 @@ func (h *Readiness) ReadyAt(moment time.Duration) bool {
 
 // merge counts a host as out whenever either side found it so.
 func (h *Readiness) merge(other *Readiness) {
-	h.Region, h.Retired = other.Region, h.Retired || other.Retired
+	h.Region = other.Region
 	h.Answered += other.Answered
 	all := slices.Concat(h.Outages, other.Outages)
 	slices.SortFunc(all, func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
@@ -85,7 +75,7 @@ func (r *Result) ReadyAfter(from time.Duration, hosts ...string) (time.Duration,
 		if h == nil {
 			return 0, false
 		}
-		if last := len(h.Outages) - 1; last >= 0 && !h.Retired {
+		if last := len(h.Outages) - 1; last >= 0 {
 			ready = max(ready, h.Outages[last].To)
 		}
 	}

@@ -107,7 +107,7 @@ func TestReadyMeansReadyForGood(t *testing.T) {
 			t.Errorf("hosts %q count as ready", hosts)
 		}
 	}
-	r.Retire("down", 9*time.Second)
+	delete(r.Readiness, "down")
 	r.Merge(probe(NewResult(), "flapping", "++--+++-+"))
 	want := []Outage{{1e9, 4e9, "down"}, {5e9, 6e9, "down"}, {7e9, 8e9, "down"}}
 	if after, ok := r.ReadyAfter(0); !ok || after != 8*time.Second || !slices.Equal(r.Readiness["flapping"].Outages, want) {

@@ -90,7 +90,7 @@ func (r *Result) CheckTraffic(end time.Duration) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Readiness)) {
-		if host := r.Readiness[name]; host.Answered == 0 && !host.Retired {
+		if r.Readiness[name].Answered == 0 {
 			fail("host %s answered no probe", name)
 		}
 	}

@@ -47,16 +47,6 @@ func (t *Traffic) AddHost(region, name string, client Host) {
 	h.client = client
 }
 
-// RemoveHost notes that a host has left for good. One that is only down stays.
-func (t *Traffic) RemoveHost(name string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if h, ok := t.named.Load(name); ok {
-		h.(*host).client = nil
-		t.result.Retire(name, t.now())
-	}
-}
-
 // host finds a host by name. A reader may meet one before it is added.
 func (t *Traffic) host(region, name string) *host {
 	if h, ok := t.named.Load(name); ok {
@@ -71,7 +61,7 @@ func (t *Traffic) host(region, name string) *host {
 	return h.(*host)
 }
 
-// member is a host that has been added and not removed.
+// member is a host that has been added.
 type member struct {
 	*host
 	Host
@@ -146,7 +136,7 @@ func (t *Traffic) probeHost(ctx context.Context, m member, rows []int) {
 		}
 	}
 	t.update(func(r *tally.Result) {
-		if m.client != nil && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			r.Probed(m.region, m.name, sent, t.now(), failure)
 		}
 	})

@@ -3,8 +3,8 @@
 // whatever the system does, and the run fails if they could not.
 //
 // A run calls New, Load, AwaitHosts, Run and Finish in that order. Regions are
-// added before Run; hosts come and go at any time. Durations are in model time
-// unless they are said to be real.
+// added before Run, and hosts at any time. Durations are in model time unless they
+// are said to be real.
 package traffic
 
 import (
