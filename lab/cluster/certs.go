@@ -37,7 +37,7 @@ func (c Certs) folder(names ...string) string {
 	return filepath.Join(string(c), filepath.Join(names...))
 }
 
-// environment is not flags, which a program from before TLS would refuse.
+// environment names a node's credentials. Flags would do too, but a program from before TLS would refuse them.
 func (c Certs) environment(node scenario.Node) []string {
 	switch {
 	case c == "":
@@ -62,14 +62,14 @@ func (c Certs) Roles() (roles Roles, failure error) {
 	return roles, failure
 }
 
-// scraping returns the scheme and the settings with which Prometheus would read metrics.
-func (c Certs) scraping() (scheme string, config *tls.Config, err error) {
+// scraping returns the settings with which Prometheus would read metrics, or nil without TLS.
+func (c Certs) scraping() (*tls.Config, error) {
 	if c == "" {
-		return "http", nil, nil
+		return nil, nil
 	}
 	own, err := tls.LoadX509KeyPair(c.folder("monitor", "tls.crt"), c.folder("monitor", "tls.key"))
 	authority, failure := os.ReadFile(c.folder("monitor", "ca.crt"))
-	config = &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool(), ServerName: "node.freshet"}
+	config := &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool(), ServerName: "node.freshet"}
 	config.RootCAs.AppendCertsFromPEM(authority)
-	return "https", config, cmp.Or(err, failure)
+	return config, cmp.Or(err, failure)
 }

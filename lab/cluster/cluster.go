@@ -56,13 +56,13 @@ type Cluster struct {
 
 	options Options
 	mutex   sync.Mutex // guards the file and what follows
-	budgets map[network.Link]float64
+	budgets scenario.Budgets
 	egress  float64
 }
 
 // Start starts every node, with budgets so high that they bind nothing.
 func Start(options Options) (*Cluster, error) {
-	c := &Cluster{options: options, budgets: map[network.Link]float64{}}
+	c := &Cluster{options: options, budgets: scenario.Budgets{}}
 	if !options.NoTLS {
 		c.Certs = Certs(filepath.Join(options.Scratch, "certs"))
 	}

@@ -11,7 +11,6 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -37,8 +36,6 @@ func Tables(w *workload.Workload) (tables []Table) {
 	}
 	return tables
 }
-
-type member struct{ Name, Address string }
 
 type section = map[string]any
 
@@ -73,7 +70,7 @@ type Config struct {
 	Roster  Roster
 	Certs   Certs
 	// Budgets are in bits a second. A link that has none here is wide open.
-	Budgets map[network.Link]float64
+	Budgets scenario.Budgets
 	Egress  float64
 }
 
@@ -92,13 +89,13 @@ func (c Config) sections() section {
 	if setting.NoBound {
 		staleness["bound"] = "off"
 	}
-	origin := section{"site": scenario.TrainingSite, "nodes": c.members(scenario.Origin, scenario.TrainingSite)}
+	origin := section{"site": scenario.TrainingSite, "nodes": c.nodes(scenario.Origin, scenario.TrainingSite)}
 	if c.Egress > 0 {
 		origin["egress"] = rate(c.Egress)
 	}
 	var regions, links []section
 	for _, region := range setting.RegionNames() {
-		regions = append(regions, section{"name": region, "relays": c.members(scenario.Relay, region)})
+		regions = append(regions, section{"name": region, "relays": c.nodes(scenario.Relay, region)})
 	}
 	for _, link := range setting.Links() {
 		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})
@@ -121,10 +118,9 @@ func (c Config) sections() section {
 // rate rounds down, so that Freshet is never told of more than the lab allows.
 func rate(bitsPerSecond float64) string { return fmt.Sprintf("%dbps", int64(bitsPerSecond)) }
 
-func (c Config) members(role scenario.Role, site string) []member {
-	var members []member
-	for _, node := range c.Roster.Of(role, site) {
-		members = append(members, member{Name: node.Name, Address: node.Address})
+func (c Config) nodes(role scenario.Role, site string) (nodes []section) {
+	for _, member := range c.Roster.Of(role, site) {
+		nodes = append(nodes, section{"name": member.Name, "address": member.Address})
 	}
-	return members
+	return nodes
 }

@@ -52,7 +52,7 @@ func (c *Cluster) await(ctx context.Context, test func(*freshetv1.StatusResponse
 // AwaitBudgets returns once the status says that some budgets are in force.
 func (c *Cluster) AwaitBudgets(ctx context.Context, budgets scenario.Budgets) error {
 	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
-		inForce := map[network.Link]float64{}
+		inForce := scenario.Budgets{}
 		for _, link := range status.Links {
 			inForce[network.Link{From: link.From, To: link.To}] = link.BudgetBitsPerSecond
 		}

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/lab/network"
+)
+
+// get asks for a path from a machine in the node's site: in the clear, unless it is given TLS settings.
+func (n *Node) get(ctx context.Context, from *network.Machine, config *tls.Config, path string) (*http.Response, error) {
+	scheme := "https://"
+	if config == nil {
+		scheme = "http://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+n.Machine.Address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	client := http.Client{Timeout: statusPatience, Transport: &http.Transport{
+		DisableKeepAlives: true,
+		TLSClientConfig:   config,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return from.Dial(ctx, address) },
+	}}
+	return client.Do(request)
+}
+
+// AwaitReady polls the node's /readyz as a service manager would, with no certificate.
+func (n *Node) AwaitReady(ctx context.Context, from *network.Machine) error {
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if response, err := n.get(ctx, from, nil, "/readyz"); err == nil {
+			response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%s did not become ready: %w", n.Name, ctx.Err())
+}
+
+// Gauge reads one of a node's metrics that has no labels, as Prometheus would.
+func (c *Cluster) Gauge(ctx context.Context, n *Node, from *network.Machine, name string) (float64, error) {
+	config, err := c.Certs.scraping()
+	if err != nil {
+		return 0, err
+	}
+	response, err := n.get(ctx, from, config, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if value, found := strings.CutPrefix(lines.Text(), name+" "); found {
+			return strconv.ParseFloat(value, 64)
+		}
+	}
+	return 0, fmt.Errorf("%s has no metric %s", n.Name, name)
+}
