@@ -4,9 +4,9 @@ package bench
 
 import (
 	"flag"
-	"os/exec"
-	"path/filepath"
 	"testing"
+
+	"github.com/larkfeed/freshet/lab/binary"
 )
 
 var (
@@ -23,13 +23,12 @@ func must(b *testing.B, err error) {
 	}
 }
 
-func binary(b *testing.B) string {
+// freshet returns the program to measure.
+func freshet(b *testing.B) string {
 	if *program != "" {
 		return *program
 	}
-	path := filepath.Join(b.TempDir(), "freshet")
-	if output, err := exec.Command("go", "build", "-o", path, "../cmd/freshet").CombinedOutput(); err != nil {
-		b.Fatalf("build freshet: %v\n%s", err, output)
-	}
-	return path
+	built, err := binary.Build(b.Context(), binary.Freshet, b.TempDir(), false)
+	must(b, err)
+	return built
 }

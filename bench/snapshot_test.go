@@ -16,7 +16,7 @@ import (
 func BenchmarkSnapshot(b *testing.B) {
 	p := reference(b)
 	p.regions, p.budget, p.speed = p.regions[:1], unlimited, 1
-	c, program, folder := load(b, p), binary(b), b.TempDir()
+	c, program, folder := load(b, p), freshet(b), b.TempDir()
 	command := func(arguments ...string) *exec.Cmd {
 		return exec.Command(program, append(arguments, "--config", c.ConfigPath)...)
 	}

@@ -1,5 +1,5 @@
 // Package machine is the lab on one of many real machines. It runs that machine's
-// node, shapes and counts what it sends to other sites, and keeps a record of it.
+// nodes, shapes and counts what it sends to other sites, and keeps a record of it.
 //
 // The parts of such a run never talk to each other. They share a scenario, a
 // roster and a time to start, and their records are merged afterwards.

@@ -29,7 +29,7 @@ func (l *loopback) AddMachine(site string) (*Machine, error) {
 		defer listener.Close() // held until the end, so that the next try gets another
 		if address := listener.Addr().String(); !l.taken[address] {
 			l.taken[address] = true
-			return &Machine{Site: site, Address: address, enter: func(run func() error) error { return run() }}, nil
+			return Here(site, address), nil
 		}
 	}
 }

@@ -46,6 +46,7 @@ const (
 // Narrow lets a link carry only part of its budget, and does not tell Freshet. Chaos does not draw it.
 const Narrow Kind = "narrow"
 
+// Chaos draws from these, in this order.
 var (
 	diskKinds = []Kind{EmptyDisk, OldDisk, FlipBits, Truncate}
 	nodeKinds = append([]Kind{Kill, Stop, CrashLoop, Pause, Isolate, Unplug, Slow, Clock, FullDisk}, diskKinds...)
@@ -54,6 +55,9 @@ var (
 
 // Destroys reports whether the fault loses data that a node had stored.
 func (k Kind) Destroys() bool { return slices.Contains(diskKinds, k) }
+
+// Kills reports whether the fault begins with a kill, and ends with a start.
+func (k Kind) Kills() bool { return k == Kill || k.Destroys() }
 
 // NeedsNamespaces reports whether the fault needs the right to make namespaces or mounts.
 func (k Kind) NeedsNamespaces() bool {
@@ -81,6 +85,11 @@ type Fault struct {
 	Topologies []string
 
 	Drawn bool `yaml:"-"` // by chaos
+}
+
+// MayStrike reports whether the fault names a node, or names the leader and the node could be that.
+func (f Fault) MayStrike(node Node) bool {
+	return f.Nodes.Match(node.Name) || node.Role == Origin && slices.Contains(f.Nodes, Leader)
 }
 
 func (f Fault) String() string {

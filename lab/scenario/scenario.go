@@ -84,7 +84,7 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 			err = errors.Join(err, fmt.Errorf("fault %d (%s): %w", i+1, fault.Do, problem))
 		}
 	}
-	for _, expectation := range append(s.Expect[:len(s.Expect):len(s.Expect)], s.Targets...) {
+	for _, expectation := range slices.Concat(s.Expect, s.Targets) {
 		err = errors.Join(err, expectation.check())
 	}
 	return faults, err

@@ -90,21 +90,18 @@ func (s *stage) checkLives(lives map[string][]*machine.Life) {
 		}
 	}
 	for i, e := range s.events {
-		if kills(e.kind) && !made[i] {
+		if e.kind.Kills() && !made[i] {
 			violate(tally.Traffic, e.began, "no record shows the fault %s", e.what)
 		}
 	}
 }
-
-func kills(kind scenario.Kind) bool { return kind == scenario.Kill || kind.Destroys() }
 
 func end(life *machine.Life) time.Duration { return life.Usage[len(life.Usage)-1].At }
 
 // killOf finds the fault that explains a node's going down.
 func (s *stage) killOf(node scenario.Node, at time.Duration) (int, bool) {
 	for i, fault := range s.Faults {
-		aimed := fault.Nodes.Match(node.Name) || node.Role == scenario.Origin && fault.Nodes.Match(scenario.Leader)
-		if kills(fault.Do) && aimed && s.Real(at-s.events[i].began).Abs() <= faultTolerance {
+		if fault.Do.Kills() && fault.MayStrike(node) && s.Real(at-s.events[i].began).Abs() <= faultTolerance {
 			return i, true
 		}
 	}

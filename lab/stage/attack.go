@@ -48,7 +48,7 @@ func (a *attack) run(ctx context.Context) error {
 	case scenario.Roll:
 		return a.roll(ctx)
 	}
-	if a.Do == scenario.Kill || a.Do.Destroys() {
+	if a.Do.Kills() {
 		for _, node := range a.nodes {
 			node.Kill() // all at once, before the slower work on their disks
 		}

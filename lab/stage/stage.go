@@ -1,5 +1,6 @@
 // Package stage performs a scenario. It builds the network, starts the system
 // under test, loads it, plays the traffic and the faults, and writes the report.
+// It writes the same report from the records of a run on separate machines.
 package stage
 
 import (

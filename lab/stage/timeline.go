@@ -187,7 +187,7 @@ func (s *stage) begin(fault scenario.Fault, nodes []*cluster.Node) (end func()) 
 // isFilled reports whether some fault may fill a node's disk.
 func (s *stage) isFilled(node scenario.Node) bool {
 	return slices.ContainsFunc(s.timeline, func(f scenario.Fault) bool {
-		return f.Do == scenario.FullDisk && (f.Nodes.Match(node.Name) || node.Role == scenario.Origin && slices.Contains(f.Nodes, scenario.Leader))
+		return f.Do == scenario.FullDisk && f.MayStrike(node)
 	})
 }
 
