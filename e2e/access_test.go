@@ -106,7 +106,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		} {
 			for node := range connections {
 				want := map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[strings.Contains(allowed, role)]
-				if code, body := c.getAs(folder, node.Address, path); code != want {
+				if code, body := c.get(folder, node.Address, path); code != want {
 					t.Errorf("%s gets %s of %s: %d %.200s", role, path, node.Name, code, body)
 				}
 			}
@@ -175,7 +175,7 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 			}
 		}
 	}
-	if code, body := c.getAs("", c.Origins[0].Address, "/raft/messages"); code != http.StatusForbidden || !strings.Contains(body, "needs a certificate") {
+	if code, body := c.get("", c.Origins[0].Address, "/raft/messages"); code != http.StatusForbidden || !strings.Contains(body, "needs a certificate") {
 		t.Errorf("Raft in the clear: %d %s", code, body)
 	}
 }

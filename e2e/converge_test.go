@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/config"
 	"github.com/larkfeed/freshet/internal/local"
@@ -27,13 +26,6 @@ func (c cluster) outrun(t *trainer) {
 		}
 		return c.checkBacklogs(func(rows uint64) bool { return rows > 10*rowsInBatch })
 	})
-}
-
-func (c cluster) status() *freshetv1.StatusResponse {
-	c.t.Helper()
-	status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
-	c.must(err)
-	return status
 }
 
 func (c cluster) checkBacklogs(wanted func(rows uint64) bool) error {

@@ -1,25 +1,8 @@
 package e2e
 
 import (
-	"fmt"
-	"os/exec"
-	"regexp"
 	"testing"
-
-	"github.com/larkfeed/freshet/internal/trust"
 )
-
-// awaitStatus waits until what `freshet status` prints matches a pattern.
-func (c cluster) awaitStatus(pattern string) {
-	c.t.Helper()
-	c.await(func() error {
-		output, err := exec.CommandContext(c.ctx, binary, "status", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor)).CombinedOutput()
-		if !regexp.MustCompile(pattern).Match(output) {
-			return fmt.Errorf("the status does not match %q (%v):\n%s", pattern, err, output)
-		}
-		return nil
-	})
-}
 
 func TestStatusNamesALeaderThatIsCutOffFromTheRegions(t *testing.T) {
 	plan := smallest()

@@ -2,13 +2,8 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
@@ -167,45 +162,4 @@ func (c cluster) expectNothingToMend() {
 			c.t.Errorf("an audit is incomplete, or found wrong rows: %v", audit)
 		}
 	}
-}
-
-func (c cluster) fetch(process *local.Process, path string) (string, error) {
-	response, err := request(c.Credentials(trust.Monitor), process.Address, path)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s of %s: %s", path, process.Name, body)
-	}
-	return string(body), err
-}
-
-func (c cluster) awaitReadyz(process *local.Process) {
-	c.t.Helper()
-	c.await(func() error {
-		_, err := c.fetch(process, "/readyz")
-		return err
-	})
-}
-
-// metric returns the value of a series, which must exist.
-func (c cluster) metric(process *local.Process, series string) float64 {
-	c.t.Helper()
-	text, err := c.fetch(process, "/metrics")
-	c.must(err)
-	_, text, _ = strings.Cut(text, "\n"+series+" ")
-	text, _, _ = strings.Cut(text, "\n")
-	value, err := strconv.ParseFloat(text, 64)
-	c.must(err)
-	return value
-}
-
-// crossed returns the bytes that the origin has sent to the region.
-func (c cluster) crossed() (bytes float64) {
-	for _, origin := range c.Origins {
-		bytes += c.metric(origin, `freshet_link_sent_bytes_total{to="europe"}`)
-	}
-	return bytes
 }

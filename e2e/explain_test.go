@@ -8,17 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
 )
-
-func (c cluster) origin() *client.Origin {
-	c.t.Helper()
-	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
-	c.must(err)
-	c.t.Cleanup(func() { origin.Close() })
-	return origin
-}
 
 func (c cluster) awaitExplanation(id uint64, phrases ...string) {
 	c.t.Helper()

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
 	"github.com/larkfeed/freshet/internal/trust"
 
@@ -101,7 +100,7 @@ func (c cluster) stop() {
 		c.t.Error(err)
 	}
 	if c.t.Failed() {
-		status, _ := exec.Command(binary, "status", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor)).CombinedOutput()
+		status, _ := c.prepare(context.Background(), trust.Monitor, "status").CombinedOutput()
 		c.t.Logf("status:\n%s", status)
 		for _, process := range c.Processes() {
 			c.t.Logf("the log of %s ends:\n%s", process.Name, strings.TrimSpace(process.Log(15)))
@@ -120,20 +119,4 @@ func (c cluster) must(err error) {
 func (c cluster) await(check func() error) {
 	c.t.Helper()
 	c.must(c.Await(c.ctx, check))
-}
-
-func (c cluster) publisher(writer string) *client.Publisher {
-	c.t.Helper()
-	publisher, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), writer, c.As(trust.Trainer))
-	c.must(err)
-	c.t.Cleanup(func() { publisher.Close() })
-	return publisher
-}
-
-func (c cluster) reader(region string) *client.Reader {
-	c.t.Helper()
-	reader, err := client.NewReader(c.ctx, local.Addresses(c.Relays[region][:1]), c.As(trust.Reader))
-	c.must(err)
-	c.t.Cleanup(func() { reader.Close() })
-	return reader
 }

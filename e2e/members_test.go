@@ -40,7 +40,7 @@ func (c cluster) plant(t *trainer) (group int, forge func(node *local.Process, w
 func (c cluster) awaitWarning(code, subject string) {
 	c.t.Helper()
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
+		status, err := c.askStatus()
 		for _, warning := range status.GetWarnings() {
 			if warning.Code == code && warning.Subject == subject {
 				return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,7 +50,7 @@ func (c cluster) checkOrigin(t *trainer) {
 func (c cluster) awaitWhole() {
 	c.t.Helper()
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
+		status, err := c.askStatus()
 		for _, g := range status.GetGroups() {
 			if g.Leader == "" || len(g.Members) != 3 {
 				return fmt.Errorf("group %d is not whole: %v", g.Group, status.Warnings)
@@ -74,20 +73,12 @@ func (c cluster) checkStuck(publisher *client.Publisher, why string) {
 		c.t.Fatal("a row was acknowledged")
 	}
 	c.await(func() error {
-		status, err := client.Status(c.ctx, local.Addresses(c.Origins), c.As(trust.Monitor))
+		status, err := c.askStatus()
 		if warnings := fmt.Sprint(status.GetWarnings()); err == nil && !strings.Contains(warnings, why) {
 			return fmt.Errorf("no warning says %q: %s", why, warnings)
 		}
 		return err
 	})
-}
-
-func (c cluster) command(arguments ...string) (string, error) {
-	output, err := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Operator))...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
-	}
-	return string(output), err
 }
 
 func TestPublishingOutlivesAPausedLeader(t *testing.T) {

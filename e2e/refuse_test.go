@@ -13,7 +13,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -23,45 +22,6 @@ import (
 	"github.com/larkfeed/freshet/internal/port"
 	"github.com/larkfeed/freshet/internal/trust"
 )
-
-// dial connects to any node as the operator.
-func (c cluster) dial(address string) *grpc.ClientConn {
-	return c.dialAs(address, c.As(trust.Operator))
-}
-
-func (c cluster) dialAs(address string, as grpc.DialOption) *grpc.ClientConn {
-	connection, err := grpc.NewClient(address, as, grpc.WithAuthority(trust.AnyNode))
-	c.must(err)
-	c.t.Cleanup(func() { connection.Close() })
-	return connection
-}
-
-// request makes a GET with the credentials in a folder, or in the clear if that is "".
-func request(folder, address, path string) (*http.Response, error) {
-	credentials, err := trust.Load(folder)
-	if err != nil {
-		return nil, err
-	} else if credentials == nil {
-		return http.Get("http://" + address + path)
-	}
-	config := credentials.Config()
-	config.ServerName = trust.AnyNode
-	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, ForceAttemptHTTP2: true}
-	return (&http.Client{Transport: transport}).Get("https://" + address + path)
-}
-
-func (c cluster) get(address, path string) (code int, body string) {
-	return c.getAs(c.Credentials(trust.Monitor), address, path)
-}
-
-func (c cluster) getAs(folder, address, path string) (code int, body string) {
-	response, err := request(folder, address, path)
-	c.must(err)
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	c.must(err)
-	return response.StatusCode, string(text)
-}
 
 // The Go client checks batches itself, so this test goes around it.
 func TestBadPublishesChangeNothing(t *testing.T) {
@@ -121,7 +81,7 @@ func TestAHostRefusesWhileItCannotProveFreshness(t *testing.T) {
 		c.await(func() error {
 			_, err := reader.Lookup(c.ctx, "users", []uint64{1})
 			_, refused := errors.AsType[*client.NotReadyError](err)
-			code, _ := c.get(host.Address, "/readyz")
+			code, _ := c.get(c.Credentials(trust.Monitor), host.Address, "/readyz")
 			checked, _ := health.Check(c.ctx, &grpc_health_v1.HealthCheckRequest{})
 			serving := checked.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING
 			if (err == nil) != want || refused == want || (code == http.StatusOK) != want || serving != want {
@@ -150,7 +110,7 @@ func TestAHostRefusesWhileItCannotProveFreshness(t *testing.T) {
 	awaitServing(true)
 
 	for _, node := range c.Processes() {
-		if _, metrics := c.get(node.Address, "/metrics"); !strings.Contains(metrics, "freshet_rows ") {
+		if _, metrics := c.get(c.Credentials(trust.Monitor), node.Address, "/metrics"); !strings.Contains(metrics, "freshet_rows ") {
 			t.Errorf("%s has no metrics of its rows:\n%s", node.Name, metrics)
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
 )
 
 // model is the live rows of a cluster.
@@ -69,22 +68,6 @@ func (c cluster) checkRolledBack(before, wanted model) {
 		witness.history[name] = []state{now}
 	}
 	c.awaitEqual(witness)
-}
-
-func (c cluster) mustCommand(arguments ...string) string {
-	c.t.Helper()
-	output, err := c.command(arguments...)
-	c.must(err)
-	return output
-}
-
-// launch starts a command, which the test must wait for.
-func (c cluster) launch(arguments ...string) *exec.Cmd {
-	c.t.Helper()
-	command := exec.CommandContext(c.ctx, binary, append(arguments, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Operator))...)
-	command.Stderr = c.t.Output()
-	c.must(command.Start())
-	return command
 }
 
 func (c cluster) leaderOf(group int) (leader *local.Process) {
