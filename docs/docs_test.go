@@ -1,0 +1,98 @@
+// Package docs checks that what the repository's documents point to is there.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var repository = os.DirFS("..")
+
+// read returns the text of each file whose name has a suffix, apart from what the build makes.
+func read(t *testing.T, suffix string) map[string]string {
+	t.Helper()
+	texts := map[string]string{}
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (name == "bin" || name == "out" || name != "." && entry.Name()[0] == '.') {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(name, suffix) {
+			return err
+		}
+		text, err := fs.ReadFile(repository, name)
+		texts[name] = string(text)
+		return err
+	})
+	if err != nil || len(texts) == 0 {
+		t.Fatalf("read %d files that end in %s: %v", len(texts), suffix, err)
+	}
+	return texts
+}
+
+// find returns the first group of each match.
+func find(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	return found
+}
+
+func links(text string) []string {
+	code := regexp.MustCompile("(?s)```.*?```")
+	return find(`\]\(([^):\s]+)\)`, code.ReplaceAllString(text, "")) // a colon means another site
+}
+
+// anchors returns the names that a browser gives to a document's headings.
+func anchors(text string) (names []string) {
+	punctuation := regexp.MustCompile(`[^\w -]`)
+	for _, heading := range find(`(?m)^#+ (.*)`, text) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading), ""), " ", "-"))
+	}
+	return names
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	documents := read(t, ".md")
+	for name, text := range documents {
+		for _, link := range links(text) {
+			file, anchor, _ := strings.Cut(link, "#")
+			target := path.Join(path.Dir(name), file)
+			if file == "" {
+				target = name
+			}
+			if _, err := fs.Stat(repository, target); err != nil || anchor != "" && !slices.Contains(anchors(documents[target]), anchor) {
+				t.Errorf("%s links to %s, which is not there", name, link)
+			}
+		}
+	}
+}
+
+// The journal is left out: it also speaks of what has been removed.
+func TestTheTestsThatDocumentsNameExist(t *testing.T) {
+	var tests []string
+	for _, source := range read(t, "_test.go") {
+		tests = append(tests, find(`(?m)^func (\w+)`, source)...)
+	}
+	for name, text := range read(t, ".md") {
+		for _, named := range find(`\b((?:Test|Benchmark|Fuzz)[A-Z]\w+)`, text) {
+			if path.Dir(name) != "journal" && !slices.ContainsFunc(tests, func(test string) bool { return strings.HasPrefix(test, named) }) {
+				t.Errorf("%s names %s, but no test's name begins so", name, named)
+			}
+		}
+	}
+}
+
+func TestTheJournalListsEveryEntry(t *testing.T) {
+	documents := read(t, ".md")
+	listed := append(links(documents["journal/README.md"]), "README.md")
+	for name := range documents {
+		if path.Dir(name) == "journal" && !slices.Contains(listed, path.Base(name)) {
+			t.Errorf("journal/README.md does not list %s", name)
+		}
+	}
+}
