@@ -5,23 +5,27 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
+	"sync"
 )
 
 // Ports come from below the range that kernels give to outgoing connections,
 // which could otherwise take a node's port while it is down.
 const firstPort, portCount = 10_000, 22_000
 
-var (
-	portOffset = rand.IntN(portCount)
-	portsTried atomic.Int64
-)
+// claims keeps a UDP socket open on each port that was handed out. So no other
+// process hands it out too while its node has yet to start, or is down.
+var claims sync.Map
 
 // FreeAddress returns a loopback address that nothing listens on, and that
-// this process has not handed out lately.
+// no living process has had from this function.
 func FreeAddress() (string, error) {
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+int(portsTried.Add(1)))%portCount)
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		claims.Store(address, claim)
 		// Probing by listening would leak the socket into a child being forked just then.
 		probe, err := net.Dial("tcp", address)
 		if err != nil {
