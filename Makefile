@@ -12,8 +12,8 @@ PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
-.PHONY: help build test test-python test-torch verify generate format pin
-.PHONY: test-alerts test-browser test-safetensors
+.PHONY: help build test verify generate format pin
+.PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python
 
 help: ## List the targets
@@ -22,8 +22,10 @@ help: ## List the targets
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
+test: test-go test-alerts test-safetensors test-python ## Run every test that needs no browser or PyTorch
+
 # The simulation is one goroutine, so the race detector would only slow it.
-test: test-alerts test-safetensors test-python ## Run every test that needs no browser or PyTorch, with the race detector
+test-go: ## Run the tests that need only Go, most of them with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
