@@ -30,8 +30,8 @@ import (
 
 var (
 	// ErrBase means that a base is missing or the decoded rows fail their
-	// checksum. The sender should send the rows again without bases.
-	ErrBase = errors.New("block does not match the rows held: send it again without bases")
+	// checksum. A new session finds that they are still lacked, and sends them without bases.
+	ErrBase = errors.New("a block does not match the rows held")
 	// ErrMalformed means that the bytes are not a block of the table.
 	ErrMalformed = errors.New("malformed block")
 )

@@ -67,7 +67,7 @@ func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []ro
 		if !present {
 			continue
 		}
-		// A backlog that came from a snapshot may be newer than the notes replayed over it.
+		// A backlog that came from an image may be newer than the notes replayed over it.
 		if ticket, waiting := f.backlog.find(refOf(table, slot)); !waiting || f.backlog.at(ticket).held < versions[i] {
 			f.believe(now, refOf(table, slot), holding{version: versions[i]}, 0)
 		}

@@ -23,7 +23,7 @@ type Scratch struct {
 // appendRows takes a message's worth of rows off the queue, and appends a block for each table.
 func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	f := s.feed
-	f.recall(now, min(pace.Bytes, maxBlockBytes))
+	f.unspill(now, min(pace.Bytes, maxBlockBytes))
 	chosen := f.choose(now, pace, scratch.chosen[:0])
 	scratch.chosen = chosen
 	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })

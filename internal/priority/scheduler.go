@@ -47,8 +47,8 @@ type waiting struct {
 const (
 	// A turn is looked at again within the horizon, since prices and rates move.
 	horizon = ticksInTarget / 4
-	// A queue that has not been popped for so long is a follower's, or its link
-	// is cut. It only records rows, and works out their turns when it wakes.
+	// A queue that has not been popped for so long has lost its session or its link.
+	// It only records rows, and works out their turns when it wakes.
 	dormantAfter = ticksInTarget / 10
 	// maxMoves bounds the rows that one Pop may refile or shelve.
 	maxMoves = 64

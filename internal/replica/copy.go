@@ -55,7 +55,7 @@ func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
 	return c
 }
 
-// contents is the part of a copy that loading a snapshot replaces.
+// contents is the part of a copy that loading an image replaces.
 type contents struct {
 	partition *feed.Partition
 	// regions is the feeds to other sites. They outlive their sessions.

@@ -8,7 +8,7 @@ import (
 
 // upkeep is what a copy knows of its disk, and the sweep of tombstones that this allows.
 type upkeep struct {
-	// durable is the frontier of the last snapshot that is on disk.
+	// durable is the frontier of the last image that is on disk.
 	durable row.Version
 	// The partition's Changed when the last Save began, and when the last durable one did.
 	saving, saved int64
@@ -24,14 +24,14 @@ type upkeep struct {
 	nextSettle time.Duration
 }
 
-// Saved says that the last snapshot, which had this frontier, is durable.
+// Saved says that the last image, which had this frontier, is durable.
 func (c *Copy) Saved(frontier row.Version) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.durable, c.saved = frontier, c.saving
 }
 
-// Unsaved returns the bytes written since the last durable snapshot, and the bytes held.
+// Unsaved returns the bytes written since the last durable image, and the bytes held.
 func (c *Copy) Unsaved() (changed, held int64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

@@ -1850,7 +1850,7 @@ func (x *Delivery) GetRows() []byte {
 	return nil
 }
 
-// Backlog is part of what a region lacked, in an origin's snapshot.
+// Backlog is part of what a region lacked, in an origin's image.
 type Backlog struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`

@@ -17,9 +17,9 @@ import (
 	"github.com/larkfeed/freshet/internal/wire"
 )
 
-// A copy's snapshot is its rows, followed on an origin by wire.Backlog messages.
+// A copy's image is its rows, followed on an origin by wire.Backlog messages.
 
-// Save writes a snapshot while rows go on changing, and returns its frontier.
+// Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	c.mu.Lock()
 	rows := c.partition.Rows
@@ -57,7 +57,7 @@ func (c *Copy) saveBacklog(w io.Writer, region *regionFeed) (err error) {
 	}
 }
 
-// Load replaces the contents with a snapshot, if all of it can be read.
+// Load replaces the contents with an image, if all of it can be read.
 // A relay or host may do so only before it connects to any peer.
 func (c *Copy) Load(now time.Duration, from io.Reader) error {
 	r := bufio.NewReaderSize(from, 64<<10)

@@ -22,15 +22,15 @@ func (f *Feed) lacking(ref priority.Ref) (lack, bool) {
 	return lack{ref: ref, floor: floor, held: floor}, spilled
 }
 
-// recall takes spilled rows back into the backlog, ahead of a message of so many bytes.
+// unspill takes spilled rows back into the backlog, ahead of a message of so many bytes.
 //
 // They get only half of the feed's room, or new changes would be left without
 // bases, and raw rows could keep the backlog too long for good. But once they
 // are the oldest rows, they get enough for the message even if there is no room.
-func (f *Feed) recall(now time.Duration, bytes int) {
+func (f *Feed) unspill(now time.Duration, bytes int) {
 	const mostRows = 1024
 	floors := &f.backlog.floors
-	for recalled := 0; f.spill.rows > 0 && recalled < mostRows; {
+	for taken := 0; f.spill.rows > 0 && taken < mostRows; {
 		batch := f.spill.oldest[0]
 		floor, each := batch.floor, f.spilledBytes(batch.first)
 		needed := floors.Lowest(floor) == floor && floors.Below(floor+1)*each < bytes
@@ -41,7 +41,7 @@ func (f *Feed) recall(now time.Duration, bytes int) {
 			f.spill.remove(ref, each)
 			if f.partition.row(ref).Version > floor {
 				f.enter(now, lack{ref: ref, floor: floor, held: floor})
-				recalled++
+				taken++
 			}
 		}
 	}

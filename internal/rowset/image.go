@@ -10,7 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/row"
 )
 
-// A snapshot is little-endian words and values. Whatever carries it checks it for damage.
+// An image is a set's saved form, in little-endian words and values. Whatever carries
+// it, a checkpoint or a Raft snapshot, checks it for damage.
 //
 //	| frontier | run ... | drop ... | 0 | horizon |
 //	run: | table | count | row ... |
@@ -25,8 +26,8 @@ const runBytes = 32 << 10
 
 var errRetired = errors.New("the partition was replaced while it was being saved")
 
-// Save writes a snapshot, holding lock only for moments. Rows may change
-// meanwhile. That is harmless, because the snapshot claims only the frontier
+// Save writes an image, holding lock only for moments. Rows may change
+// meanwhile. That is harmless, because the image claims only the frontier
 // that the set had at the start, which Save returns.
 func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 	lock.Lock()
@@ -97,12 +98,12 @@ func appendRun(run []byte, table *Table, first row.Key) (_ []byte, next row.Key,
 	return run, next, more
 }
 
-// Load reads a snapshot into a new set, and leaves what follows it in r.
+// Load reads an image into a new set, and leaves what follows it in r.
 func Load(r io.Reader) (*Set, error) {
 	in := loader{reader: r, set: New()}
 	if err := in.load(); err != nil {
 		in.set.Close()
-		return nil, fmt.Errorf("read a partition's snapshot: %w", err)
+		return nil, fmt.Errorf("read a partition's image: %w", err)
 	}
 	return in.set, nil
 }
