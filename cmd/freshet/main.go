@@ -7,12 +7,15 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 )
 
 type commandLine struct {
+	Version kong.VersionFlag `help:"Show which release this is."`
+
 	Demo demoCommand `cmd:"" help:"Run a whole cluster on this machine, and watch it."`
 
 	Origin originCommand `cmd:"" group:"Nodes:" help:"Run an origin node, which takes rows from trainers."`
@@ -50,7 +53,16 @@ func main() {
 		kong.Name("freshet"),
 		kong.Description("Freshet keeps serving hosts in distant regions close to a model in training, within a fixed budget of bandwidth."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": release()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	command.FatalIfErrorf(command.Run())
+	command.FatalIfErrorf(plain(command.Run()))
+}
+
+// release is the tag or the commit that Go stamped on this build.
+func release() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return "freshet " + build.Main.Version
+	}
+	return "freshet (unknown)"
 }
