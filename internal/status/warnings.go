@@ -54,8 +54,7 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 	subject := fmt.Sprintf("group %d", group.Group)
 	switch {
 	case group.Leader == "":
-		up := fmt.Sprintf("has no leader, so its rows cannot be published; %d of its members are up and can vote", len(group.Members))
-		m.warn(noLeader, subject, "%s", strings.Join(append([]string{up}, waiting...), "; "))
+		m.warn(noLeader, subject, "%s", strings.Join(append([]string{"has no leader, so its rows cannot be published"}, waiting...), "; "))
 	case len(waiting) > 0:
 		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
 	}
