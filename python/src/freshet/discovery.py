@@ -42,8 +42,8 @@ class Discovery:
     """Not safe for concurrent use."""
 
     def __init__(self, relays: list[str], credentials: Credentials) -> None:
-        self._folder, self._credentials = credentials, credentials.current()
-        self._relays = {address: Node(address, "relay", self._credentials) for address in relays}
+        self._credentials, self._current = credentials, credentials.current()
+        self._relays = {address: Node(address, "relay", self._current) for address in relays}
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
@@ -76,10 +76,10 @@ class Discovery:
 
     def _renew(self) -> None:
         """A connection is remade with the certificate that it began with, so new files need new connections."""
-        credentials = self._folder.current()
-        if credentials is self._credentials:
+        credentials = self._credentials.current()
+        if credentials is self._current:
             return
-        self._credentials, old = credentials, self._nodes()
+        self._current, old = credentials, self._nodes()
         self._relays = {address: Node(address, "relay", credentials) for address in self._relays}
         for address, host in self._hosts.items():
             host.node = Node(address, "host", credentials)
@@ -92,10 +92,10 @@ class Discovery:
     def _learn(self, description: DescribeResponse) -> None:
         for relay in description.relays:
             if relay.address not in self._relays:
-                self._relays[relay.address] = Node(relay.address, "relay", self._credentials)
+                self._relays[relay.address] = Node(relay.address, "relay", self._current)
         for listed in description.hosts:
             if listed.address not in self._hosts:
-                self._hosts[listed.address] = Host(Node(listed.address, "host", self._credentials))
+                self._hosts[listed.address] = Host(Node(listed.address, "host", self._current))
             host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
             host.listed = time.monotonic()
             if index < count:

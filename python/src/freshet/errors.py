@@ -25,7 +25,7 @@ class NotReadyError(FreshetError):
         return f"host {self.host} is not ready: {self.reason}"
 
 
-def passing(error: grpc.RpcError) -> bool:
+def transient(error: grpc.RpcError) -> bool:
     """Whether a call that failed may succeed if repeated."""
     return error.code() in (
         grpc.StatusCode.UNAVAILABLE,

@@ -8,7 +8,7 @@ from concurrent.futures import Future
 
 import grpc
 
-from freshet.errors import FencedError, FreshetError, explain, passing
+from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
 from freshet.v1.publish_pb2 import PublishToGroupRequest
@@ -105,7 +105,7 @@ class Lane:
                     return
                 self._publish(leader)
             except grpc.RpcError as error:
-                if not passing(error):  # The oldest part was refused. The rest go on a new stream.
+                if not transient(error):  # The oldest part was refused. The rest go on a new stream.
                     self._answer(_refusal(error))
             with self._changed:
                 self._sent, self._stream = 0, self._stream + 1

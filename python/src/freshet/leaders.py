@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import grpc
 
 from freshet.credentials import Credentials
-from freshet.errors import passing
+from freshet.errors import transient
 from freshet.node import Node, Stream
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
@@ -111,7 +111,7 @@ class Leaders:
                 try:
                     self._listen(_Watch(node, node.watch_leaders()))
                 except grpc.RpcError as error:
-                    refusal = None if passing(error) else error
+                    refusal = None if transient(error) else error
                 with self._changed:
                     del self._watches[address]
                     self._refusals[address] = refusal

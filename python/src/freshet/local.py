@@ -1,7 +1,6 @@
 """Runs a real cluster as processes on this machine, for tests and examples. It needs the freshet command."""
 
 import contextlib
-import itertools
 import json
 import os
 import random
@@ -20,7 +19,9 @@ from freshet.node import Node, NodeRole, describe
 
 _REGION = "region"
 #: Ports come from below the range for outgoing connections, which could take a node's port while it is down.
-_ports = (10_000 + port % 22_000 for port in itertools.count(random.SystemRandom().randrange(22_000)))
+_PORTS = range(10_000, 32_000)
+#: A UDP socket stays open on each port that was handed out, so that no other local cluster takes it too.
+_claims = contextlib.ExitStack()
 
 
 class Process:
@@ -147,8 +148,10 @@ def _command() -> str:
 
 
 def _free_address() -> str:
-    for port in itertools.islice(_ports, 1000):
-        with socket.socket() as probe:
+    for port in random.SystemRandom().sample(_PORTS, 1000):
+        with socket.socket(type=socket.SOCK_DGRAM) as claim, socket.socket() as probe, contextlib.suppress(OSError):
+            claim.bind(("127.0.0.1", port))
             if probe.connect_ex(("127.0.0.1", port)) != 0:
+                _claims.enter_context(claim.dup())
                 return f"127.0.0.1:{port}"
     raise FreshetError("found no free port on 127.0.0.1")

@@ -6,7 +6,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
 import grpc
 
-from freshet.errors import FreshetError, distrust, explain, passing
+from freshet.errors import FreshetError, distrust, explain, transient
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
 from freshet.v1.publish_pb2 import (
@@ -104,7 +104,7 @@ def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[De
             answer = call.result()
         except grpc.RpcError as error:
             failures.append(f"{node.address}: {explain(error)}")
-            silent |= passing(error) and not distrust(error)
+            silent |= transient(error) and not distrust(error)
             continue
         if answer.role == Role.Value(f"ROLE_{node.role.upper()}"):
             answers.append(answer)
