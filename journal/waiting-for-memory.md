@@ -30,7 +30,35 @@ The baseline takes 31.0 µs to send half as many rows, raw.
 The profile is now flat. On a quiet machine the largest entry was the prefetch instruction itself, at 6.7%: the processor can have only so many
 misses open. One surprise: prefetching through a pointer to an array stalled, because Go checks the pointer by reading through it. Pages are now slices.
 
+## A second round: fewer places for each row
+
+Shares of the origin's profile in `Steady`, at 384 MB on a busy machine. Coding was not our subject, so its rising share is a yardstick.
+
+| | before | after | what changed |
+|---|---|---|---|
+| applying publishes | 29% | 26% | A row's tickets for all regions lie side by side (`roll`), in place of four hash maps. An entry names the counter of its floor, so no Go map is searched. Free entries and bases are prefetched. |
+| applying notes | 8.1% | 6.3% | the same |
+| choosing rows | 7.8% | 7.1% | A waiting row carries copies of its two meters. The order is the same: three cases of `BenchmarkFreshness` print the same digits. |
+| saving backlogs | 3.7% | 2.1% | They are packed bytes, not a message for each row. With all regions away this was 31%, and is 14%. |
+| coding | 7.0% | 8.6% | |
+| the rest: disk, sockets, Raft, read reports, the runtime | 44% | 50% | |
+
+On a quieter machine a row went from 27.5 and 29.8 µs to 23.0, in the one new run that kept pace. That span has other changes too, the coder's among them.
+The origin's memory at 512 MB rose from 1.67 to 1.75 times its rows; the roll and the copies should account for about half of that.
+Side by side at 64 MB, `direct` gave 26.2 s before and 25.5 after, with the same error, and `leader-failover` 29.7 and 30.2 s, with every host ready throughout.
+Two pairs at 128 MB were void, old and new, because the trainer fell behind.
+
+**What failed.** Forcing the whole Go heap into huge pages cut the prefetch instruction from 11.5% to 7.6%, but the total could not be told from noise
+(28.4 µs against 27.4), and memory rose from 1.74 to 2.08. Pages that grow (6b4a409) shorten a large array's list of pages from thousands to about 150;
+at this size the sums that find a page cost about what they save.
+
 ## What is left
 
-Tuning will not find a factor of four. Fewer touches would: one backlog entry for a row with a bit for each region, in place of four; followers that
-apply notes by ticket and not by key; one coded block for all regions that hold the same base. None was built.
+We no longer expect 8 µs from this design. Storing three durable copies takes about 7, and coding about 2. These were weighed from the profile, and not built:
+
+| | would save | why not |
+|---|---|---|
+| followers keep no feeds | about 15% | A new leader would send its whole backlog raw and all due at once, and hosts could pass the bound. |
+| one block for regions with the same base | under 7% | Regions read differently, so they want a row at different times. |
+| measure a rewritten row only now and then | about 3% | It blunts the order for the rows that are read most. Regions with one base already share a measure. |
+| one entry for a row, with a place for each region | a few percent | One cut region would take the memory of four. |
