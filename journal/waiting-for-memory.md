@@ -43,13 +43,13 @@ Shares of the origin's profile in `Steady`, at 384 MB on a busy machine. Coding 
 | coding | 7.0% | 8.6% | |
 | the rest: disk, sockets, Raft, read reports, the runtime | 44% | 50% | |
 
-On a quieter machine a row went from 27.5 and 29.8 µs to 23.0, in the one new run that kept pace. That span has other changes too, the coder's among them.
+On a quieter machine a row went from 27.5 and 29.8 µs to 23.0, in the one new run that kept pace. Three pairs on 8 cores at 256 MB gave a smaller gain, from 34.1 to 31.1. Both spans have other changes too, the coder's among them.
 The origin's memory at 512 MB rose from 1.67 to 1.75 times its rows; the roll and the copies should account for about half of that.
 Side by side at 64 MB, `direct` gave 26.2 s before and 25.5 after, with the same error, and `leader-failover` 29.7 and 30.2 s, with every host ready throughout.
 Two pairs at 128 MB were void, old and new, because the trainer fell behind.
 
-**What failed.** Forcing the whole Go heap into huge pages cut the prefetch instruction from 11.5% to 7.6%, but the total could not be told from noise
-(28.4 µs against 27.4), and memory rose from 1.74 to 2.08. Pages that grow (6b4a409) shorten a large array's list of pages from thousands to about 150;
+**What failed.** Forcing the whole Go heap into huge pages cut the prefetch instruction from 11.5% to 7.6%, and on the 8 cores a row from 31.1 µs to 28.2
+(one run). But memory rose from 1.91 times the rows to 2.42. Pages that grow (6b4a409) shorten a large array's list of pages from thousands to about 150;
 at this size the sums that find a page cost about what they save.
 
 ## What is left
