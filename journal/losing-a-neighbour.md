@@ -24,8 +24,8 @@ after it; with 80 ms, 0.20 against 0.16. They have three links in place of four,
 The recovery added no more than the cut had. So two more ideas were not built, since they shorten only the stall: a standby
 session, and sending hot rows two ways, which would also spoil each sender's bases.
 
-**The limit was wrong for a mesh.** The usual mean is 1 to 4 real milliseconds, less than one step of the budget, and with no
-fault the figure read +41% and -27%. In a mesh the two scenarios now limit the rise in seconds (9c7646c): 0.1 for `storm`,
-which the first row fails, and 0.15 for `cold-region`. On direct links a tenth is 2.2 s. As a share, the target is still missed.
+**The limit of a tenth is still missed in a mesh,** and may be out of any design's reach. The usual mean is 1 to 4 real milliseconds, and with no
+fault the figure read +41% and -27%. For a while a limit in seconds replaced it (9c7646c). That was looser, so the tenth is back,
+and both scenarios exit non-zero in a mesh. The limit in seconds stays beside it: 0.1 for `storm`, which the first row fails, and 0.15 for `cold-region`.
 
 At d7dc0d1, with TLS, at 128 MB, they gave 0.050 and 0.094 s. `cold-region` has gained nothing: its connections close at once, so its stall was only ever the 1.5 s.

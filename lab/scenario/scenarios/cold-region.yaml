@@ -6,9 +6,8 @@ faults:
 expect:
   - {figure: dropouts, at_least: 1, at_most: 1}
   - {figure: bystanders_not_ready, at_most: 0}
-  - {figure: others_rise, at_most: 0.10, topology: direct}
-  - {figure: others_rise, at_most: 0.10, topology: shared-egress}
-  # A mesh's usual mean is a few real milliseconds, and moves by more than a tenth with no fault. See journal/losing-a-neighbour.md.
+  # A mesh misses this, on a usual mean of a few real milliseconds. See journal/losing-a-neighbour.md.
+  - {figure: others_rise, at_most: 0.10}
   - {figure: others_rise_s, at_most: 0.15, topology: mesh}
   - {figure: ready_after_s, at_least: 0}
   - {figure: estimates_shown, at_least: 1}

@@ -1,9 +1,9 @@
 about: >-
-  In a mesh whose four links into a region add up to little more than one, a relay is cut off for 30 minutes.
+  In a mesh whose four links into a region add up to one, a relay is cut off for 30 minutes.
   Its sibling must take over its share of the links, or the other regions fall behind and refuse.
 topology: mesh
 size: 256MB
-budget_scale: 0.3
+budget_scale: 0.25
 warm_up: 15m
 measure: 60m
 faults:
