@@ -63,7 +63,8 @@ func TestAFullLinkFavoursWhatIsSaidToMatter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
-			plan.Settings, plan.Budget = favourSettings, tightBudget
+			// So thin that it cannot carry all the favoured rows between two rounds, even on a slow machine.
+			plan.Settings, plan.Budget = favourSettings, tightBudget/4
 			if arrived := start(t, plan).compete(rivals); arrived[0] < arrived[1]*3/2 {
 				t.Errorf("%d versions of the favoured rows arrived, and %d of the others", arrived[0], arrived[1])
 			}
