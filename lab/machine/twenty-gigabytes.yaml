@@ -6,12 +6,12 @@ rtt: 80ms
 # With so many origin nodes and relays, each should need about 8 GB of memory and of disk.
 origins: 32
 relays: 8
-measure: 90m
+measure: 78m
 concerned: europe-*
 faults:
-  - {at: 30m, do: kill, nodes: leader, for: 1m}
-  - {at: 30m, do: kill, nodes: asia-relay-1, for: 1m}
-  - {at: 35m, do: cut, links: ["*>europe", "europe>*"], for: 30m}
+  - {at: 18m, do: kill, nodes: leader, for: 1m}
+  - {at: 18m, do: kill, nodes: asia-relay-1, for: 1m}
+  - {at: 23m, do: cut, links: ["*>europe", "europe>*"], for: 30m}
 expect:
   - {figure: dropouts, at_least: 1, at_most: 1}
   - {figure: bystanders_not_ready, at_most: 0}
