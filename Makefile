@@ -29,7 +29,7 @@ test-go: ## Run the tests that need only Go, most of them with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
-	go test -tags purego ./internal/coding/... ./internal/weight
+	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
 	bin/promtool check config --syntax-only deploy/prometheus/prometheus.yaml

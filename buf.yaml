@@ -1,11 +1,11 @@
 version: v2
 modules:
   - path: api
-  - path: internal/wire
+  - path: internal/feeding/wire
     lint:
       use: [BASIC]
       except: [PACKAGE_DIRECTORY_MATCH]
-  - path: internal/status/report
+  - path: internal/node/status/report
     lint:
       use: [BASIC]
       except: [PACKAGE_DIRECTORY_MATCH]

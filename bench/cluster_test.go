@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/lab/workload"
 )
 

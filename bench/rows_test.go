@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/lab/workload"
 )
 

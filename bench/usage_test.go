@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // usage is what the kernel has counted for some processes.

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/leader"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 // describer is describe or describePatiently.

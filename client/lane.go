@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/leader"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 const (

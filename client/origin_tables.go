@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/leader"
-	"github.com/larkfeed/freshet/internal/partition"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // Partitions returns how many partitions the cluster has.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/larkfeed/freshet/internal/batch"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 // ErrFenced says that a newer Publisher has opened the same writer.

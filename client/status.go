@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 // Status returns the state of the whole cluster, given the address of one or more origin nodes.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/weight"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // Format is how a table's weights are laid out. All formats are little-endian.

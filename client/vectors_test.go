@@ -10,9 +10,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/weight"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // vectorsPath holds answers that clients in every language must agree on.

@@ -26,13 +26,13 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/link"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/port"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // holders returns a credentials folder for each role, and "" for nobody.

@@ -16,8 +16,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 const deployed = "../deploy/prometheus"

@@ -5,8 +5,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 func (c cluster) publisher(writer string) *client.Publisher {

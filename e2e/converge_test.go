@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 const tightBudget config.Rate = 400e3

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 func TestAFullDiskIsReportedAndStopsNothing(t *testing.T) {

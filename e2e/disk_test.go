@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // bulkRows of items, beside the trainer's usual rows, make a refill too large to hide on a link.

@@ -14,7 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // retire edits the configuration, and waits until every origin node has taken it.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // request makes a GET with the credentials in a folder, or in the clear if that is "".

@@ -15,14 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 
 	// The command is built apart from the test. These imports tell the test cache what it is made of.
-	_ "github.com/larkfeed/freshet/internal/demo"
-	_ "github.com/larkfeed/freshet/internal/host"
-	_ "github.com/larkfeed/freshet/internal/origin"
-	_ "github.com/larkfeed/freshet/internal/relay"
+	_ "github.com/larkfeed/freshet/internal/node/host"
+	_ "github.com/larkfeed/freshet/internal/node/origin"
+	_ "github.com/larkfeed/freshet/internal/node/relay"
+	_ "github.com/larkfeed/freshet/internal/tool/demo"
 )
 
 // patience only ends a test that would otherwise hang. No test asserts speed.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 func planted(weight float32) []byte {

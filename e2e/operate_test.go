@@ -14,10 +14,10 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/checkpoint"
-	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // forge replaces bytes in a stopped node's checkpoints, and gives them valid checksums again.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // trainUntilExit publishes until a node has stopped by itself, and requires that it said why.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // train publishes a few batches to every table.

@@ -19,8 +19,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/port"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 // The Go client checks batches itself, so this test goes around it.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // The order and the waiting are those that operators are told to keep.

@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 func TestTheRealSafetensorsLibraryWritesWhatIsImportedAndReadsWhatIsExported(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // model is the live rows of a cluster.

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/local"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 // transcripts runs the sessions at a terminal that match a pattern in testdata.

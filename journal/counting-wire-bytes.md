@@ -3,7 +3,7 @@
 No ten seconds may exceed a link's budget, and yet each 1% of the link left unused costs about 1.4 s of
 mean staleness. So the aim is to run as close under the line as the kernel's own counters allow.
 
-Everything here was measured by `go test ./internal/link -run TestWire -v -wire -parallel 20`: three sender
+Everything here was measured by `go test ./internal/network/link -run TestWire -v -wire -parallel 20`: three sender
 processes and two receivers in network namespaces, a budget of 17 Mbit/s, a tbf at twice that, and its
 counter read every 5 ms. *Use* is over the last 30 s. *Peak* is the busiest window that the samples prove;
 the machine was busy, and gaps in sampling left up to 3% of doubt above it in some runs.

@@ -13,7 +13,7 @@ budget. In a mesh with no slack the other regions then refused, from ten minutes
 | a partition's leader lends its share down the route | a region cut from the origin could pass nothing on |
 | **group 0's leader and the sibling vote** | |
 
-Only the last was built; [`loan`](../internal/loan/loan.go) has the argument. An owner needs either vote, so an election costs it
+Only the last was built; [`loan`](../internal/feeding/loan/loan.go) has the argument. An owner needs either vote, so an election costs it
 nothing. Votes ride on pings, and only where regions have links to each other. The simulation checks at every step that a region's
 relays, paused ones too, may spend at most its budget. With voters bound for three quarters of a term it fails within 24 seeds.
 

@@ -4,7 +4,7 @@
 read a million times and rows that are never read. Freshet is told no rates, may not sort its backlog,
 and has a few bytes for each row.
 
-**How it was measured.** `BenchmarkFreshness` in `internal/priority` drives the real queue on a fake
+**How it was measured.** `BenchmarkFreshness` in `internal/feeding/priority` drives the real queue on a fake
 clock: one partition of 85,000 rows, 94.5% of the budget as payload, a fitted cost for each delta,
 minutes 30 to 60 after a loaded start, one seed. Figures are mean staleness in seconds / served error
 in parts per million. The losing options are all in commit 4105d24, behind `TRIAL_` environment variables.

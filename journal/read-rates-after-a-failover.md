@@ -2,7 +2,7 @@
 
 **Problem.** A new leader has the old one's bases and deadlines, but not what each region reads. Staleness stayed raised long after a failover.
 
-**Is that the cause?** In the trial of `internal/priority` (42,000 rows, three seeds), a new queue took over at minute 40 and was given parts of the old one:
+**Is that the cause?** In the trial of `internal/feeding/priority` (42,000 rows, three seeds), a new queue took over at minute 40 and was given parts of the old one:
 
 | given | mean of the next 24 minutes | in the last two |
 |---|---|---|

@@ -17,7 +17,7 @@ The letter of the rule deadlocks after a power cut on all nodes. The logs then d
 member holds the best, and it needs a vote from one that does not. The floor gives the same protection: a
 member votes as if it held the best log. It may acknowledge entries before it has reached the floor, because
 to acknowledge an entry is to hold all before it. The first and third options live on as planted bugs in
-`internal/group/export_test.go`.
+`internal/publishing/group/export_test.go`.
 
 **Smaller parts of the rule,** and what the simulation says when each is taken out:
 

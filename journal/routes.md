@@ -26,7 +26,7 @@ after 3 s, and so on, so that only one does. A relay's offer carries its hops an
   while it was not behind. Then an overloaded or empty cluster has no offers, every region goes to the
   origin, and a shared egress must carry four copies just when it is shortest.
 - **Two hops are not enough.** A region cut from the origin, in a partial mesh, may have only neighbours
-  that are two hops out themselves. Routes may now be four hops long. Random cuts in `internal/route`'s tests
+  that are two hops out themselves. Routes may now be four hops long. Random cuts in `internal/feeding/route`'s tests
   found that three starve a region, and that two regions could take turns following each other for ever.
 - **With a shared egress, a returning region catches up from its stand-ins** before it takes its partitions back.
 - **A returning region waits 3 s for its planned source** (4ed9c79). Before that the logs showed it taking every

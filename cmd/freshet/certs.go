@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 type certsCommand struct {

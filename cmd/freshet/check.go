@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/larkfeed/freshet/internal/config"
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 type checkCommand struct {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/demo"
+	"github.com/larkfeed/freshet/internal/tool/demo"
 )
 
 type demoCommand struct {

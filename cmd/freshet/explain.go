@@ -6,7 +6,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 type explainCommand struct {

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/trust"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 // tlsFlags are shared by the commands that talk to a node, or run one.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // weightsShown is how much of a row fits on a line.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/snapshot"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 type importCommand struct {

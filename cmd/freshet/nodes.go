@@ -8,11 +8,11 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/larkfeed/freshet/internal/host"
-	"github.com/larkfeed/freshet/internal/origin"
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/port"
-	"github.com/larkfeed/freshet/internal/relay"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/node/host"
+	"github.com/larkfeed/freshet/internal/node/origin"
+	"github.com/larkfeed/freshet/internal/node/relay"
 )
 
 // listedNodeFlags start a node that the configuration lists.

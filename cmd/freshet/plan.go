@@ -11,9 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/larkfeed/freshet/internal/config"
-	"github.com/larkfeed/freshet/internal/plan"
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/plan"
 )
 
 type planCommand struct {

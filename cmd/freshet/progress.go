@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/larkfeed/freshet/internal/snapshot"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 // showProgress writes a line to standard error now and then, until stop is called.

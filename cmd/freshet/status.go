@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/status"
+	"github.com/larkfeed/freshet/internal/node/status"
 )
 
 type statusCommand struct {

@@ -7,7 +7,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/page"
+	"github.com/larkfeed/freshet/internal/tool/page"
 )
 
 type watchCommand struct {

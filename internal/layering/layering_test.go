@@ -18,8 +18,8 @@ const module = "github.com/larkfeed/freshet/"
 // protocol lists the packages that a simulation must be able to drive and to
 // replay. They are handed the time and the bytes, and reach for neither.
 var protocol = []string{
-	"internal/budget", "internal/coding", "internal/feed", "internal/frontier", "internal/group", "internal/ledger", "internal/loan", "internal/partition",
-	"internal/priority", "internal/replica", "internal/route", "internal/row", "internal/rowset", "internal/tally",
+	"internal/feeding/budget", "internal/feeding/coding", "internal/feeding/feed", "internal/feeding/frontier", "internal/publishing/group", "internal/publishing/ledger", "internal/feeding/loan", "internal/model/partition",
+	"internal/feeding/priority", "internal/feeding/replica", "internal/feeding/route", "internal/model/row", "internal/storage/rowset", "internal/feeding/tally",
 }
 
 // eachFile visits the Go files, apart from tests, in and below a folder of the repository.
@@ -62,7 +62,7 @@ func TestProtocolHasNoSocketsFilesClocksOrGoroutines(t *testing.T) {
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTicker", "NewTimer"}
 	for _, folder := range protocol {
 		forbidImports(t, folder, "protocol code must run in the simulation",
-			"os", "net", "syscall", "crypto/rand", "google.golang.org/grpc", module+"internal/clock")
+			"os", "net", "syscall", "crypto/rand", "google.golang.org/grpc", module+"internal/machine/clock")
 		eachFile(t, folder, func(name string, file *ast.File) {
 			for node := range ast.Preorder(file) {
 				switch node := node.(type) {

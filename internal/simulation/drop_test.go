@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // drop deletes all of a table's rows under one version. Training fills it again.

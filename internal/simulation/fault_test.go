@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 func (w *world) maybeFault() {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/loan"
-	"github.com/larkfeed/freshet/internal/replica"
+	"github.com/larkfeed/freshet/internal/feeding/loan"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
 // holding is the shares that a relay last told its gate of, and their end on its own clock.

@@ -5,12 +5,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/checkpoint"
-	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/route"
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // node is a machine. Its replica is nil while it is down.

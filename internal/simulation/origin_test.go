@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/row"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // origin is what Raft guarantees to the copies above it.

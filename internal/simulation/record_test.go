@@ -8,10 +8,10 @@ import (
 	"sort"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/weight"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // record is all that was published and served.

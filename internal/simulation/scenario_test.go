@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/checkpoint"
-	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/partition"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/row"
-	"github.com/larkfeed/freshet/internal/rowset"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // These scenarios check what faults may cost. TestFaults checks what they may not.

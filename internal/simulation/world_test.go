@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/disk"
-	"github.com/larkfeed/freshet/internal/priority"
-	"github.com/larkfeed/freshet/internal/replica"
-	"github.com/larkfeed/freshet/internal/route"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 const (

@@ -1,0 +1,155 @@
+package budget_test
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+)
+
+const (
+	mbit            = 1e6
+	groups          = 6
+	segment, header = 1448, 66
+	window          = int(budget.Window / budget.Step)
+)
+
+// site is a few nodes that share the links out of it, on a clock that moves a Step at a time.
+type site struct {
+	now     time.Duration
+	links   map[string]float64
+	egress  float64
+	nodes   []*node
+	stalled bool                 // TCP takes nothing, as when BBR measures the round trip
+	holder  [groups]int          // the node that has each group's lease
+	wire    map[string][]float64 // each step's bytes by link; under "", on all links
+}
+
+type node struct {
+	gate   *budget.Gate
+	conns  map[*budget.Flow]*conn
+	paused bool
+}
+
+// conn is a TCP connection that sends what it is given at once.
+type conn struct {
+	to       string
+	weight   int     // zero: it has nothing to send
+	loss     float64 // the part of each turn that is sent again a step later
+	counters budget.Counters
+	bytes    float64
+}
+
+func newSite(nodes int, links map[string]float64, egress float64) *site {
+	s := &site{now: time.Hour, links: links, egress: egress, nodes: make([]*node, nodes), wire: map[string][]float64{"": nil}}
+	for to := range links {
+		s.wire[to] = nil
+	}
+	for g := range s.holder {
+		s.holder[g] = g % nodes
+	}
+	for i := range s.nodes {
+		s.restart(i)
+	}
+	return s
+}
+
+// restart replaces a node with one that remembers nothing and has no connections.
+func (s *site) restart(i int) {
+	s.nodes[i] = &node{gate: budget.NewGate(s.now), conns: map[*budget.Flow]*conn{}}
+	s.nodes[i].gate.SetBudgets(s.now, s.links, s.egress)
+}
+
+func (s *site) connect(i int, to string, weight int) *conn {
+	flow, err := s.nodes[i].gate.Open(to)
+	if err != nil {
+		panic(err)
+	}
+	c := &conn{to: to, weight: weight, counters: budget.Counters{Segment: segment, Header: header}}
+	s.nodes[i].conns[flow] = c
+	return c
+}
+
+func (s *site) setBudget(to string, bitsPerSecond float64) {
+	s.links[to] = bitsPerSecond
+	for _, n := range s.nodes {
+		n.gate.SetBudgets(s.now, s.links, s.egress)
+	}
+}
+
+func (s *site) run(span time.Duration) {
+	for range span / budget.Step {
+		s.now += budget.Step
+		for to := range s.wire {
+			s.wire[to] = append(s.wire[to], 0)
+		}
+		for i, n := range s.nodes {
+			for _, c := range n.conns {
+				s.transmit(c, int(c.loss*float64(c.counters.Unacked)))
+				c.counters.Unacked = 0
+			}
+			if !n.paused {
+				n.gate.SetShare(s.now, s.shareOf(i))
+				s.step(n)
+			}
+		}
+	}
+}
+
+// shareOf gives leases that last just until the next step.
+func (s *site) shareOf(i int) budget.Share {
+	share := budget.Share{Senders: len(s.nodes), Until: s.now + budget.Step + 1}
+	for _, holder := range s.holder {
+		if holder == i {
+			share.Fraction += 1.0 / groups
+		}
+	}
+	return share
+}
+
+func (s *site) step(n *node) {
+	for dealt := !s.stalled; dealt; {
+		dealt = false
+		for flow, c := range n.conns {
+			if flow.Observe(s.now, c.counters); c.weight > 0 {
+				flow.Ask(c.weight)
+			}
+		}
+		n.gate.Deal(s.now, func(flow *budget.Flow, turn budget.Turn) {
+			if c := n.conns[flow]; c.weight > 0 {
+				s.transmit(c, turn.Bytes)
+				c.counters.Unacked += turn.Bytes
+				flow.Observe(s.now, c.counters)
+			}
+			flow.Finish()
+			dealt = true
+		})
+	}
+}
+
+func (s *site) transmit(c *conn, payload int) {
+	segments := (payload + segment - 1) / segment
+	c.counters.Sent += uint64(payload)
+	c.counters.Segments += uint32(segments)
+	bytes := float64(payload + segments*header)
+	c.bytes += bytes
+	s.wire[c.to][s.steps()-1] += bytes
+	s.wire[""][s.steps()-1] += bytes
+}
+
+func (s *site) steps() int { return len(s.wire[""]) }
+
+// peak is the most bits a second in any window that starts at or after a step.
+func (s *site) peak(to string, from int) (most float64) {
+	var sum float64
+	wire := s.wire[to][from:]
+	for i, bytes := range wire {
+		if sum += bytes; i >= window {
+			sum -= wire[i-window]
+		}
+		most = max(most, sum)
+	}
+	return 8 * most / budget.Window.Seconds()
+}
+
+// latest is the bits a second in the window that ends now.
+func (s *site) latest(to string) float64 { return s.peak(to, s.steps()-window) }

@@ -1,0 +1,13 @@
+//go:build !amd64 || purego
+
+package ans
+
+import "github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
+
+// Without assembly, plain Go does all of the work.
+
+func fastCount(int) int { return 0 }
+
+func (s *State) encodeFast(*Tables, []uint32, []int32, []bitstack.Field) bool { return false }
+
+func (s *State) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) (int, int32) { return 0, 0 }

@@ -1,0 +1,98 @@
+package coding
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+type workload struct {
+	name    string
+	updates []update
+}
+
+func workloads(t testing.TB) []workload {
+	all := []workload{
+		{"mixed", synthetic(2000, 128, mixedSteps)},
+		{"heavy", synthetic(2000, 128, heavySteps)},
+		{"sparse", synthetic(2000, 128, sparseSteps)},
+	}
+	for _, step := range []float64{0.001, 0.01, 0.03, 0.1, 0.3} {
+		all = append(all, workload{fmt.Sprint("gaussian-", step), synthetic(2000, 128, gaussianSteps(step))})
+	}
+	if *ratings != "" {
+		events := readRatings(t)
+		all = append(all, workload{"adagrad-0.005", adagrad(events, 0.005)}, workload{"adagrad-0.05", adagrad(events, 0.05)})
+	}
+	return all
+}
+
+// BenchmarkBlocks counts the bytes of rows as they are served. Its bytes/row
+// includes keys, versions and each block's overhead.
+func BenchmarkBlocks(b *testing.B) {
+	all := workloads(b)
+	for _, format := range formats {
+		for _, w := range all {
+			b.Run(format.String()+"/"+w.name, func(b *testing.B) { benchmark(b, newSample(format, w.updates), false) })
+		}
+		cold := newSample(format, all[0].updates).withoutBases()
+		b.Run(format.String()+"/raw", func(b *testing.B) { benchmark(b, cold, false) })
+		b.Run(format.String()+"/compressed", func(b *testing.B) { benchmark(b, cold, true) })
+	}
+}
+
+func benchmark(b *testing.B, s sample, compress bool) {
+	encoder, decoder := &Encoder{Compress: compress}, new(Decoder)
+	blocks, perRow := s.blocks(encoder)
+	b.Run("encode", func(b *testing.B) {
+		b.SetBytes(int64(len(s.changes) * s.table.Width()))
+		var block []byte
+		for b.Loop() {
+			for changes := range slices.Chunk(s.changes, blockRows) {
+				block = encoder.Append(block[:0], s.table, changes)
+			}
+		}
+		b.ReportMetric(perRow, "bytes/row")
+	})
+	b.Run("decode", func(b *testing.B) {
+		b.SetBytes(int64(len(s.changes) * s.table.Width()))
+		bases := &replay{held: s.held}
+		for b.Loop() {
+			bases.next = 0
+			for _, block := range blocks {
+				if _, err := decoder.Decode(block, s.table, bases); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+	})
+}
+
+// replay repeats its first answers, which leaves the search for bases out of the time.
+type replay struct {
+	held
+	answers []row.Row
+	next    int
+}
+
+func (r *replay) Base(first, last row.Key) (row.Row, bool) {
+	if r.next == len(r.answers) {
+		base, _ := r.held.Base(first, last)
+		r.answers = append(r.answers, base)
+	}
+	r.next++
+	return r.answers[r.next-1], true
+}
+
+func BenchmarkMeasure(b *testing.B) {
+	for _, format := range []row.Format{row.FP16, row.Int8} {
+		s := newSample(format, synthetic(1, 128, mixedSteps))
+		b.Run(format.String(), func(b *testing.B) {
+			for b.Loop() {
+				Measure(s.table, s.changes[0].Base, s.changes[0].Value)
+			}
+		})
+	}
+}

@@ -1,0 +1,121 @@
+package delta
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding/ans"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// candidates are the models that a row with heavy tails is priced under. Their
+// scales count from that of its Gaussian fit, which a few huge steps inflate.
+var candidates = [priceWords * pricesInWord]model{
+	{gaussian, 0}, {light, 0}, {light, -1}, {light, -2},
+	{heavy, -2}, {heavy, -3}, {heavy, -4}, {heavy, -6},
+	{cauchy, -6}, {cauchy, -8}, {cauchy, -10}, {cauchy, -13},
+}
+
+// price is what one step costs under each candidate, in lanes of 16 bits. So
+// three additions for each weight price a row under twelve models.
+type price [priceWords]uint64
+
+const (
+	priceWords, pricesInWord = 3, 4
+	// A lane counts in parts of a bit, and can sum pricedRun of the highest price.
+	partsInBit, mostBits, pricedRun = 32, 31, 64
+	// farStep stands for all steps beyond ans.Reach.
+	farStep = 3 * ans.Reach / 2
+	// escapeWaste is about how many bits too long the code of such a step is.
+	escapeWaste = 1
+)
+
+func (p *price) of(candidate int) int {
+	return int(uint16(p[candidate/pricesInWord] >> (16 * (candidate % pricesInWord))))
+}
+
+// priceList is by context, and then by step from -ans.Reach. The last is farStep.
+type priceList [ans.Contexts][2*ans.Reach + 2]price
+
+func (l *priceList) at(context uint32, step int32) *price {
+	steps := &l[context%ans.Contexts]
+	return &steps[min(uint32(step+ans.Reach), uint32(len(steps)-1))]
+}
+
+var priceLists [row.Int8 + 1][levels]lazy[priceList]
+
+// newPriceList prices steps in the cells of a level. A narrower model has finer cells and fewer
+// plain bits, and spends nearly the same on both together, unless that puts a step beyond ans.Reach.
+func newPriceList(lattice lattice, level scale) *priceList {
+	list := new(priceList)
+	for c, candidate := range candidates {
+		narrower := max(level+candidate.scale, 0)
+		finer := 0 // in octaves
+		if level >= levels-octave {
+			finer = int((levels - 1 - narrower) / octave)
+		}
+		for context, table := range lattice.tables(model{candidate.shape, narrower}) {
+			for step := int32(-ans.Reach); step <= ans.Reach+1; step++ {
+				cost := table.Bits(step)
+				if step > ans.Reach {
+					cost = table.Bits(farStep)
+				} else if max(step, -step)<<max(finer-context, 0) > ans.Reach {
+					cost += escapeWaste
+				}
+				parts := uint64(min(cost, mostBits)*partsInBit + 0.5)
+				list.at(uint32(context), step)[c/pricesInWord] |= parts << (16 * (c % pricesInWord))
+			}
+		}
+	}
+	return list
+}
+
+// total returns the price of all steps under each candidate.
+func (l *priceList) total(p *parts) (totals [len(candidates)]int) {
+	contexts := p.contexts
+	for steps := range slices.Chunk(p.steps, pricedRun) {
+		var first, second, third uint64
+		for i, context := range contexts[:len(steps)] {
+			each := l.at(context, steps[i])
+			first, second, third = first+each[0], second+each[1], third+each[2]
+		}
+		sum := price{first, second, third}
+		for c := range totals {
+			totals[c] += sum.of(c)
+		}
+		contexts = contexts[len(steps):]
+	}
+	return totals
+}
+
+// quote is the cheapest model for some weights, and the bits of their steps under it.
+type quote struct {
+	model
+	bits      float64
+	list      *priceList
+	candidate int
+}
+
+// namingBits is about what it costs the columns when a row is not plainly Gaussian.
+const namingBits = 4
+
+// cheapest prices the candidates around a scale. It leaves the encoder's parts as they were priced.
+func (e *Encoder) cheapest(w *words, around scale) quote {
+	e.split(w, around)
+	_, level := around.cells()
+	list := priceLists[e.table.Format()][level].get(func() *priceList { return newPriceList(e.lattice, level) })
+	totals := list.total(&e.parts)
+	totals[0] -= namingBits * partsInBit
+	best := slices.Index(totals[:], slices.Min(totals[:]))
+	found := model{candidates[best].shape, max(around+candidates[best].scale, 0)}
+	return quote{found, float64(totals[best]) / partsInBit, list, best}
+}
+
+// bitsOfStill returns what the quote spends on weights that did not move.
+func (q quote) bitsOfStill(p *parts, still places) float64 {
+	sum := 0
+	for _, i := range still {
+		sum += q.list.at(p.contexts[i], 0).of(q.candidate) + partsInBit*bits.Len32(p.masks[i])
+	}
+	return float64(sum) / partsInBit
+}

@@ -1,0 +1,206 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+const (
+	// firstRangeRows is the size of the widest ranges. If nothing differs, a
+	// comparison costs about ten bytes for each of them.
+	firstRangeRows = 512
+	// One Digests message covers at most this many ranges, or this many rows.
+	maxRanges     = 256
+	maxDigestRows = 16 << 10
+	// servingDigestRows is that limit for a receiver that answers lookups.
+	servingDigestRows = 256
+	// maxUnanswered is how many Digests may be on their way at once.
+	maxUnanswered = 16
+)
+
+// comparison is the sender's half of comparing its belief with the receiver's rows.
+//
+// Rows change while it runs. That is safe: a range is either seen to match the
+// belief, or listed, and from then on the feed records every change to it.
+type comparison struct {
+	scope
+	// todo is a stack, so that narrow ranges go first and it stays small.
+	todo       []stretch
+	unanswered int
+	// unseen is the newest of the waiting rows whose old value an audit could
+	// not check, having no base. The audit is over only when they have been replaced.
+	unseen row.Version
+}
+
+// stretch is consecutive ranges of one table: prefixes from next, below end.
+type stretch struct {
+	table     *rowset.Table
+	bits      int
+	next, end uint64
+}
+
+func newComparison(rows *rowset.Set, within scope) *comparison {
+	c := &comparison{scope: within}
+	for _, table := range rows.Tables() {
+		bits := row.RangeBits(table.Len(), firstRangeRows)
+		c.todo = append(c.todo, stretch{table: table, bits: bits, end: 1 << bits})
+	}
+	return c
+}
+
+func (c *comparison) done() bool { return len(c.todo) == 0 && c.unanswered == 0 }
+
+func (c *comparison) canAsk() bool { return len(c.todo) > 0 && c.unanswered < maxUnanswered }
+
+// ask returns the digests of the next ranges.
+func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
+	table, bits := c.todo[len(c.todo)-1].table, c.todo[len(c.todo)-1].bits
+	digests := &wire.Digests{
+		Table: uint64(table.ID()), Bits: uint32(bits),
+		Scope: &wire.Scope{Above: uint64(c.above), All: c.all, Values: c.values},
+	}
+	rows := maxDigestRows
+	if pace.Serving {
+		rows = servingDigestRows
+	}
+	limit := min(maxRanges, max(1, rows/(1+table.Len()>>bits)))
+	for len(c.todo) > 0 && len(digests.Sums) < limit {
+		top := &c.todo[len(c.todo)-1]
+		if top.table != table || top.bits != bits {
+			break
+		}
+		// A later answer's ranges lie on top of an earlier one's, and the listing must come back in order of key.
+		if asked := digests.Prefixes; len(asked) > 0 && top.next < asked[len(asked)-1] {
+			break
+		}
+		digests.Prefixes = append(digests.Prefixes, top.next)
+		digests.Sums = append(digests.Sums, c.sum(f, table, row.Range{Bits: bits, Prefix: top.next}))
+		if top.next++; top.next == top.end {
+			c.todo = c.todo[:len(c.todo)-1]
+		}
+	}
+	c.unanswered++
+	return digests
+}
+
+func (c *comparison) sum(f *Feed, table *rowset.Table, keys row.Range) (sum uint64) {
+	for slot := range table.Scan(keys.Keys()) {
+		if belief := c.belief(f, refOf(table, slot), table.Row(slot)); c.covers(belief) {
+			sum += belief.digest()
+		}
+	}
+	return sum
+}
+
+// belief returns what the receiver is believed to hold of a row.
+func (c *comparison) belief(f *Feed, ref priority.Ref, current row.Row) holding {
+	entry, lacked := f.lacking(ref)
+	if !lacked {
+		return c.holding(current)
+	}
+	belief := c.holding(row.Row{Key: current.Key, Version: entry.held, Value: f.partition.bases.value(ref.Table, entry.base)})
+	belief.deleted = entry.heldDeleted
+	return belief
+}
+
+// findings is what a listing shows that the backlog cannot put right.
+type findings struct {
+	// mends is rows that the receiver should have had already.
+	mends []row.Row
+	// gone is rows that the receiver has, and that no longer exist.
+	gone []uint64
+}
+
+// answer takes in the receiver's reply to one ask.
+func (c *comparison) answer(now time.Duration, f *Feed, table *rowset.Table, reply *wire.Differences) (findings, error) {
+	var found findings
+	listing, err := unpackListing(reply)
+	if err != nil || c.unanswered == 0 || len(reply.Split)+len(reply.Listed) > maxRanges {
+		return found, errMalformed
+	}
+	c.unanswered--
+	for i := len(reply.Split) - 1; i >= 0; i-- { // backward, so that they come off the stack in order
+		first := row.Range{Bits: int(reply.Bits) + splitBits, Prefix: reply.Split[i] << splitBits}
+		if !first.Valid() {
+			return found, errMalformed
+		}
+		c.todo = append(c.todo, stretch{table: table, bits: first.Bits, next: first.Prefix, end: first.Prefix + 1<<splitBits})
+	}
+	for _, prefix := range reply.Listed {
+		keys := row.Range{Bits: int(reply.Bits), Prefix: prefix}
+		if !keys.Valid() {
+			return found, errMalformed
+		}
+		listing = c.reconcile(now, f, table, keys, listing, &found)
+	}
+	return found, nil
+}
+
+// reconcile walks our rows of a range beside the receiver's, and returns the rest of the listing.
+func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, keys row.Range, listing []holding, found *findings) []holding {
+	onlyTheirs := func() {
+		if theirs := listing[0]; !theirs.deleted && theirs.version <= f.partition.Rows.Frontier {
+			found.gone = append(found.gone, uint64(theirs.key))
+		} else if !theirs.deleted {
+			f.strangers = max(f.strangers, theirs.version)
+		}
+		listing = listing[1:]
+	}
+	first, last := keys.Keys()
+	for slot := range table.Scan(first, last) {
+		current := table.Row(slot)
+		for len(listing) > 0 && listing[0].key < current.Key {
+			onlyTheirs()
+		}
+		if current.Deleted() && current.Version <= f.partition.Rows.Horizon {
+			continue // it may hide a later life and death, so it says no more than absence does
+		}
+		var theirs holding
+		if len(listing) > 0 && listing[0].key == current.Key {
+			theirs, listing = listing[0], listing[1:]
+		}
+		if c.correct(now, f, refOf(table, slot), current, theirs) {
+			found.mends = append(found.mends, current)
+		}
+	}
+	for len(listing) > 0 && listing[0].key <= last {
+		onlyTheirs()
+	}
+	return listing
+}
+
+// correct brings the belief about one row in line with what the receiver
+// listed. It reports whether the row needs a mend.
+func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
+	belief := c.belief(f, ref, current)
+	if belief == theirs || theirs.version == 0 && !c.covers(belief) {
+		return false
+	}
+	if c.values {
+		return c.audited(now, f, ref, current, theirs)
+	}
+	if theirs.version >= current.Version {
+		f.delivered(now, ref, theirs)
+		return false
+	}
+	f.believe(now, ref, theirs, c.above)
+	return current.Version <= c.above
+}
+
+// audited is correct for an audit. That runs while rows flow, so the listing
+// may be out of date, and the most it can do is to send a row again.
+func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
+	if entry, lacked := f.lacking(ref); lacked && entry.base == 0 {
+		c.unseen = max(c.unseen, current.Version)
+		return false
+	}
+	if theirs.version > current.Version {
+		return false
+	}
+	f.delivered(now, ref, scope{}.holding(current))
+	return true
+}

@@ -1,0 +1,92 @@
+package feed
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// compare opens a session with a receiver, and stops before any row is sent.
+func (p deltaPair) compare(to *Partition) {
+	receiver, request := to.Subscribe()
+	sender, err := p.feed.Open(0, request)
+	for err == nil && sender.Comparing() {
+		message := sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, new(Scratch), nil)[0]
+		reply, refusal := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
+		if err = refusal; reply != nil {
+			err = sender.HandleDifferences(0, reply)
+		}
+	}
+	if err != nil {
+		p.Fatal(err)
+	}
+}
+
+func TestWhatOneReceiversFrontierImpliedIsNotBelievedOfTheNext(t *testing.T) {
+	p := newDeltaPair(t)
+	for version := row.Version(1); version <= 2; version++ {
+		p.train(p.from, 0, version, 0.1)
+		p.from.Rows.Frontier = version
+	}
+	p.train(p.to, 0, 1, 0.1)
+	p.to.Rows.Frontier = 1
+	p.compare(p.to)
+	if got := p.feed.Frontier(); got != 1 {
+		t.Fatalf("a receiver at 1 may be told %d", got)
+	}
+	empty := NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(time.Minute, 0), new(Memory))
+	defer empty.Close()
+	p.compare(empty)
+	if got := p.feed.Frontier(); got != 0 {
+		t.Fatalf("an empty receiver may be told %d", got)
+	}
+}
+
+func TestATombstoneBelowTheHorizonHidesNoLaterRow(t *testing.T) {
+	p := newDeltaPair(t)
+	key := deltaTable.Key(0)
+	// The sender saw the row deleted at 1. It caught up by absence, and so never
+	// saw it created at 2 and deleted at 3. The receiver stopped at 2.
+	p.from.Merge(p.from.Rows.Table(deltaTable), row.Row{Key: key, Version: 1}, Arrival{})
+	p.train(p.to, 0, 2, 0.1)
+	p.from.Rows.Horizon, p.to.Rows.Frontier = 3, 2
+	p.session(3)
+	if held := p.to.Rows.Get(p.to.Rows.Table(deltaTable), key); !held.Deleted() {
+		t.Errorf("the receiver still has the row, at version %d", held.Version)
+	}
+}
+
+func TestAComparisonAsksWhileAnswersAreOnTheirWay(t *testing.T) {
+	p := newDeltaPair(t)
+	for first := uint64(0); first < 20*deltaRows; first += deltaRows {
+		p.train(p.to, first, 1, 0.1)
+		p.train(p.from, first, 2, 0.1)
+	}
+	for _, serving := range []bool{false, true} {
+		receiver, request := p.to.Subscribe()
+		feed := p.from.NewFeed(Options{Policy: priority.OldestFirst})
+		sender, err := feed.Open(0, request)
+		var answers []*wire.Differences
+		for err == nil && sender.Comparing() {
+			for _, message := range sender.Next(0, Pace{Bytes: 6 << 10, Serving: serving}, new(Scratch), nil) {
+				answer, refusal := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
+				if err = refusal; answer != nil {
+					answers = append(answers, answer)
+				}
+			}
+			for err == nil && len(answers) > 0 && p.random.IntN(2) == 0 {
+				err, answers = sender.HandleDifferences(0, answers[0]), answers[1:]
+			}
+		}
+		if rows, _ := feed.Backlog(); err != nil || rows != 20*deltaRows {
+			t.Errorf("serving %v: it found %d of %d rows: %v", serving, rows, 20*deltaRows, err)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// A comparison narrows ranges by splitBits at a time, until they hold at most listRows.
+const (
+	splitBits = 3
+	listRows  = 16
+)
+
+var errMalformed = errors.New("malformed message")
+
+// holding is one copy's state of one row, as far as a comparison looks.
+// The zero value is a row that the copy does not have.
+type holding struct {
+	key     row.Key
+	version row.Version
+	deleted bool
+	// value is a hash, or zero if the scope leaves values out.
+	value uint64
+}
+
+// scope says which rows a comparison looks at; see wire.Scope.
+type scope struct {
+	above       row.Version
+	all, values bool
+}
+
+// covers leaves out old tombstones, because copies drop those at different times.
+func (s scope) covers(h holding) bool {
+	return h.version > s.above || s.all && !h.deleted && h.version > 0
+}
+
+func (s scope) holding(r row.Row) holding {
+	h := holding{key: r.Key, version: r.Version, deleted: r.Deleted()}
+	if s.values && r.Value != nil {
+		h.value = xxh3.Hash(r.Value)
+	}
+	return h
+}
+
+// digest is a row's part of its range's sum.
+func (h holding) digest() uint64 {
+	var words [16]byte
+	binary.LittleEndian.PutUint64(words[:], uint64(h.key))
+	binary.LittleEndian.PutUint64(words[8:], uint64(h.version))
+	return xxh3.HashSeed(words[:], h.value)
+}
+
+// differences is the receiver's half of a comparison.
+func differences(table *rowset.Table, digests *wire.Digests) (*wire.Differences, error) {
+	if len(digests.Prefixes) != len(digests.Sums) || len(digests.Sums) > maxRanges {
+		return nil, errMalformed
+	}
+	within := scope{above: row.Version(digests.Scope.GetAbove()), all: digests.Scope.GetAll(), values: digests.Scope.GetValues()}
+	answer := &wire.Differences{Table: digests.Table, Bits: digests.Bits}
+	var listing []holding
+	for i, prefix := range digests.Prefixes {
+		keys := row.Range{Bits: int(digests.Bits), Prefix: prefix}
+		if !keys.Valid() {
+			return nil, errMalformed
+		}
+		sum, rows := summarize(table, keys, within)
+		switch {
+		case sum == digests.Sums[i]:
+		case len(rows) > listRows:
+			answer.Split = append(answer.Split, prefix)
+		default:
+			answer.Listed = append(answer.Listed, prefix)
+			listing = append(listing, rows...)
+		}
+	}
+	packListing(answer, listing, within)
+	return answer, nil
+}
+
+// summarize returns a range's sum, and its rows up to one more than can be listed.
+func summarize(table *rowset.Table, keys row.Range, within scope) (sum uint64, rows []holding) {
+	for slot := range table.Scan(keys.Keys()) {
+		if h := within.holding(table.Row(slot)); within.covers(h) {
+			sum += h.digest()
+			if len(rows) <= listRows {
+				rows = append(rows, h)
+			}
+		}
+	}
+	return sum, rows
+}
+
+func packListing(into *wire.Differences, listing []holding, within scope) {
+	var previous row.Version
+	for i, h := range listing {
+		into.Keys = append(into.Keys, uint64(h.key))
+		into.Versions = append(into.Versions, int64(h.version-previous))
+		previous = h.version
+		if h.deleted {
+			into.Deleted = append(into.Deleted, uint32(i))
+		}
+		if within.values {
+			into.Values = append(into.Values, h.value)
+		}
+	}
+}
+
+func unpackListing(from *wire.Differences) ([]holding, error) {
+	if len(from.Versions) != len(from.Keys) || len(from.Values) > len(from.Keys) || !slices.IsSorted(from.Keys) {
+		return nil, errMalformed
+	}
+	listing := make([]holding, len(from.Keys))
+	var version row.Version
+	for i, key := range from.Keys {
+		version += row.Version(from.Versions[i])
+		listing[i] = holding{key: row.Key(key), version: version}
+	}
+	for i, value := range from.Values {
+		listing[i].value = value
+	}
+	for _, i := range from.Deleted {
+		if int(i) >= len(listing) {
+			return nil, errMalformed
+		}
+		listing[i].deleted = true
+	}
+	return listing, nil
+}

@@ -1,0 +1,21 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Lacks reports whether the receiver is believed to lack a row, and when its deadlines began, which may be frontier.Never.
+func (f *Feed) Lacks(id row.Table, key row.Key) (since time.Duration, lacks bool) {
+	table := f.partition.Rows.Existing(id)
+	if table == nil {
+		return 0, false
+	}
+	slot, present := table.Find(key)
+	if !present {
+		return 0, false
+	}
+	entry, lacks := f.lacking(refOf(table, slot))
+	return f.born(entry.floor), lacks
+}

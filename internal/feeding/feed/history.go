@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A new leader, or a region that stands in for another, knows nothing of what its
+// receiver reads. It says so in its Start, and the receiver goes once through its own history.
+
+// historyRows is about how many rows one message of a history covers.
+const historyRows = 2 << 10
+
+// bookmark is a receiver's place in its history.
+type bookmark struct {
+	wanted bool
+	table  int
+	keys   row.Range
+}
+
+// Remember adds lookups of a row to the partition's history.
+func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count float32) {
+	if table := p.Rows.Existing(id); table != nil {
+		if slot, present := table.Find(key); present {
+			p.history.Add(now, refOf(table, slot), count)
+		}
+	}
+}
+
+// History returns the next part of the history, which may be empty, if the sender has asked for it.
+func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
+	at, history, tables := &r.told, r.partition.history, r.partition.Rows.Tables()
+	span := history.Span(now)
+	if at.wanted = at.wanted && span > 0 && at.table < len(tables); !at.wanted {
+		return nil
+	}
+	table := tables[at.table]
+	if at.keys.Prefix == 0 {
+		at.keys.Bits = row.RangeBits(table.Len(), historyRows)
+	}
+	reports := tally.Pack(table.ID(), prefixBits, func(yield func(row.Key, float32) bool) {
+		for slot := range table.Scan(at.keys.Keys()) {
+			count := math.Round(float64(span * history.Rate(now, refOf(table, slot))))
+			if count > 0 && !yield(table.Row(slot).Key, float32(count)) {
+				return
+			}
+		}
+	})
+	for _, report := range reports {
+		report.Span = span
+	}
+	if at.keys.Prefix++; !at.keys.Valid() {
+		at.table, at.keys = at.table+1, row.Range{}
+	}
+	return reports
+}
+
+// HandleHistory takes in part of the receiver's history.
+func (s *Sender) HandleHistory(now time.Duration, report *wire.Reads) {
+	listener, listens := s.feed.queue.(priority.Listener)
+	if !listens {
+		return
+	}
+	for keys, count := range tally.Counts(report) {
+		s.eachRead(row.Table(report.Table), keys, func(ref priority.Ref, ticket priority.Ticket) {
+			listener.Recall(now, ref, ticket, count, report.Span)
+		})
+	}
+}
+
+func (f *Feed) wantsHistory() bool {
+	listener, listens := f.queue.(priority.Listener)
+	return listens && !listener.Heard()
+}

@@ -1,0 +1,75 @@
+package feed
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Each origin member keeps a feed for each region, but only the leader's sends.
+// The leader lists its deliveries and the followers apply the list, so a new
+// leader has the bases and deadlines of the old. A lost list costs only bytes:
+// the next comparison corrects the belief.
+
+const (
+	deliveryBytes = 24
+	// maxDeliveries bounds the list, in bytes, while nobody takes it.
+	maxDeliveries = 1 << 15 * deliveryBytes
+)
+
+// delivered records that the receiver has been sent a version of a row.
+func (f *Feed) delivered(now time.Duration, ref priority.Ref, held holding) {
+	f.believe(now, ref, held, 0)
+	if f.noted && len(f.deliveries) < maxDeliveries {
+		f.deliveries = binary.LittleEndian.AppendUint64(f.deliveries, uint64(f.partition.table(ref).ID()))
+		f.deliveries = binary.LittleEndian.AppendUint64(f.deliveries, uint64(held.key))
+		f.deliveries = binary.LittleEndian.AppendUint64(f.deliveries, uint64(held.version))
+	}
+}
+
+// TakeDeliveries returns the rows sent since the last call.
+func (f *Feed) TakeDeliveries() []byte {
+	taken := f.deliveries
+	if len(taken) == 0 {
+		f.deliveries = nil
+		return nil
+	}
+	f.deliveries = make([]byte, 0, len(taken)+len(taken)/4)
+	return taken
+}
+
+// ApplyDeliveries believes what another member's feed has sent. It is not
+// proof, so it must not be called during a session.
+func (f *Feed) ApplyDeliveries(now time.Duration, deliveries []byte) {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(deliveries[8*i:]) }
+	for len(deliveries) >= deliveryBytes {
+		id := word(0)
+		keys, versions := make([]row.Key, 0, prefetch.Batch), make([]row.Version, 0, prefetch.Batch)
+		for ; len(deliveries) >= deliveryBytes && word(0) == id && len(keys) < prefetch.Batch; deliveries = deliveries[deliveryBytes:] {
+			keys, versions = append(keys, row.Key(word(1))), append(versions, row.Version(word(2)))
+		}
+		if table := f.partition.Rows.Existing(row.Table(id)); table != nil {
+			f.applyDeliveries(now, table, keys, versions)
+		}
+	}
+}
+
+func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []row.Key, versions []row.Version) {
+	likely := f.prefetchBeliefs(make([]store.Slot, 0, prefetch.Batch), table, keys)
+	f.prefetchBases(table, likely, false)
+	for i, key := range keys {
+		slot, present := table.Find(key)
+		if !present {
+			continue
+		}
+		// A backlog that came from an image may be newer than the notes replayed over it.
+		if ticket, waiting := f.backlog.find(refOf(table, slot)); !waiting || f.backlog.at(ticket).held < versions[i] {
+			f.believe(now, refOf(table, slot), holding{version: versions[i]}, 0)
+		}
+	}
+}

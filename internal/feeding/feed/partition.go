@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Partition is one copy of a partition, with the feeds that leave it.
+// Every change to the rows goes through it, so that no feed misses one.
+type Partition struct {
+	Rows     *rowset.Set
+	Timeline *frontier.Timeline
+	// Changed counts the bytes written to Rows.
+	Changed int64
+	// Mended counts rows that were found wrong or missing below the frontier.
+	Mended int
+
+	planner *priority.Planner
+	// history is what a relay has passed on of its receivers' lookups.
+	history *priority.History
+	account account
+	// overdue is a version from about a target ago; see Settle.
+	overdue row.Version
+	bases   bases
+	roll    roll
+	feeds   []*Feed
+}
+
+// NewPartition wraps a set of rows. What its feeds keep is charged to memory.
+func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priority.Planner, memory *Memory) *Partition {
+	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, history: planner.NewHistory(), account: account{memory: memory}}
+	p.bases.account = &p.account
+	memory.partitions.Add(1)
+	p.Settle(0)
+	return p
+}
+
+// SetWeight says how much a table's staleness counts.
+func (p *Partition) SetWeight(table row.Table, weight float64) {
+	p.planner.SetWeight(p.Rows.Table(table).Number, weight)
+}
+
+// Arrival describes how a row reached this copy.
+type Arrival struct {
+	Now time.Duration
+	// Born is when the deadlines of this change begin.
+	Born       time.Duration
+	Importance float32
+	// From is the feed, if any, whose receiver sent the row, and so needs no echo.
+	From *Feed
+}
+
+// Merge applies a row, unless the copy holds that version or a newer one.
+// The frontier must not yet cover it.
+func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
+	if r.Version <= max(p.Rows.Frontier, table.Dropped) {
+		return // it may have been deleted since, and the tombstone dropped
+	}
+	slot, present := table.Find(r.Key)
+	if !present {
+		slot = table.Insert(r.Key)
+	}
+	old := table.Row(slot)
+	if old.Version >= r.Version {
+		return
+	}
+	change := change{Arrival: arrival, table: table.ID(), ref: refOf(table, slot), old: old, new: r}
+	if old.Deleted() {
+		p.planner.Created(arrival.Now, change.ref)
+	} else {
+		p.planner.Written(arrival.Now, change.ref)
+	}
+	for _, feed := range p.feeds {
+		feed.record(&change)
+	}
+	p.set(table, slot, r)
+}
+
+// mend applies a row that this copy should have had already. It bypasses the
+// feeds, whose receivers would ignore it; their own audits follow this one.
+//
+// A sender that is below the horizon may not know that the row was deleted.
+func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) {
+	if senderFrontier < p.Rows.Horizon || r.Version <= table.Dropped {
+		return
+	}
+	slot, present := table.Find(r.Key)
+	if !present {
+		if r.Deleted() {
+			return
+		}
+		slot = table.Insert(r.Key)
+	}
+	old := table.Row(slot)
+	if old.Version > r.Version || present && bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
+		return
+	}
+	p.Mended++
+	p.set(table, slot, r)
+}
+
+func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {
+	const keyAndVersion = 16
+	table.Set(slot, r.Version, r.Value)
+	p.Changed += int64(keyAndVersion + len(r.Value))
+}
+
+// DropTombstones forgets the tombstones of a key range, up to a version that
+// must be at or below the durable frontier.
+//
+// It spares those that a receiver in session still needs. One that is away
+// will find itself below the horizon, and compare all its rows.
+func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row.Version) {
+	for _, feed := range p.feeds {
+		if feed.sender != nil {
+			upTo = min(upTo, feed.sender.promised)
+		}
+	}
+	for slot := range table.Scan(keys.Keys()) {
+		r := table.Row(slot)
+		if !r.Deleted() || r.Version > upTo {
+			continue
+		}
+		ref := refOf(table, slot)
+		for _, feed := range p.feeds {
+			feed.forget(ref)
+			delete(feed.ahead, ref)
+		}
+		p.Rows.Horizon = max(p.Rows.Horizon, r.Version)
+		table.Remove(slot)
+	}
+}
+
+// Close frees the rows and ends every feed.
+func (p *Partition) Close() {
+	for _, feed := range slices.Clone(p.feeds) {
+		feed.Close()
+	}
+	p.bases.close()
+	p.account.set(0, 0)
+	p.account.memory.partitions.Add(-1)
+	p.Rows.Close()
+}
+
+func (p *Partition) table(ref priority.Ref) *rowset.Table { return p.Rows.Tables()[ref.Table] }
+
+func (p *Partition) row(ref priority.Ref) row.Row { return p.table(ref).Row(store.Slot(ref.Slot)) }
+
+func refOf(table *rowset.Table, slot store.Slot) priority.Ref {
+	return priority.Ref{Table: table.Number, Slot: uint32(slot)}
+}

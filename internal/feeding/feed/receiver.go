@@ -1,0 +1,231 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// Receiver is the receiving end of a session. A partition may have several at
+// once. After any error the session must be dropped, and a new one begun.
+type Receiver struct {
+	// SenderFrontier is a version that the sender's frontier has reached.
+	SenderFrontier row.Version
+	// Drained and Restored are those of the last Progress.
+	Drained, Restored bool
+
+	partition *Partition
+	started   bool
+	// tables is how many tables the subscription named.
+	tables int
+	// horizon is the sender's, when the session began.
+	horizon row.Version
+	// promised is the end of the last span; applied counts messages as Sender.sent does.
+	promised row.Version
+	applied  uint64
+	layer    assembly
+	told     bookmark
+}
+
+// Context is what a message needs from the connection that carried it.
+type Context struct {
+	Now time.Duration
+	// PingSent is when the ping that the frame echoes left this node, or frontier.Never.
+	PingSent time.Duration
+	// Back is the feed, if any, from this partition to the message's sender.
+	Back    *Feed
+	Decoder *coding.Decoder
+}
+
+// Subscribe begins a session, and returns its first message.
+func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
+	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest())}
+	for _, table := range p.Rows.Tables() {
+		request.Tables = append(request.Tables, uint64(table.ID()))
+	}
+	return &Receiver{partition: p, tables: len(request.Tables), promised: p.Rows.Frontier}, request
+}
+
+// Started reports whether the sender has accepted the session.
+func (r *Receiver) Started() bool { return r.started }
+
+// Shuns reports whether other must not run beside r.
+//
+// A sender that has dropped tombstones that we lack deletes by absence, in its
+// opening comparison. Until our frontier passes those tombstones, a sender
+// that is behind them could bring such a row back, with nothing left to delete it.
+func (r *Receiver) Shuns(other *Receiver) bool {
+	return other.started && r.partition.Rows.Frontier < r.horizon && other.SenderFrontier < r.horizon
+}
+
+// Handle applies a message from the sender, and returns the reply, if any.
+func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differences, error) {
+	if start := message.GetStart(); start != nil || !r.started {
+		return nil, r.start(start)
+	}
+	switch body := message.Body.(type) {
+	case *wire.Message_Digests:
+		table, err := r.partition.tableNamed(body.Digests.Table)
+		if err != nil {
+			return nil, err
+		}
+		return differences(table, body.Digests)
+	case *wire.Message_Rows:
+		return nil, r.applyRows(context, body.Rows)
+	case *wire.Message_Piece:
+		return nil, r.applyPiece(context, body.Piece)
+	case *wire.Message_Gone:
+		return nil, r.applyGone(context, body.Gone)
+	case *wire.Message_Progress:
+		return nil, r.advance(context, body.Progress)
+	}
+	return nil, errMalformed
+}
+
+func (r *Receiver) start(start *wire.Start) error {
+	if start == nil || r.started || start.Horizon > start.Frontier {
+		return errMalformed
+	}
+	for _, drop := range start.Drops {
+		if _, err := r.partition.tableNamed(drop.Table); err != nil {
+			return err
+		}
+	}
+	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
+	r.told.wanted = start.WantsHistory
+	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
+	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
+		return errors.New("a table arrived that the sender would not compare")
+	}
+	return nil
+}
+
+func (r *Receiver) applyRows(context Context, block *wire.Rows) error {
+	table, err := r.partition.tableNamed(block.Table)
+	if err != nil || table.ID().Dense() {
+		return errMalformed
+	}
+	rows, err := context.Decoder.Decode(block.Block, table.ID(), liveRows{table})
+	if err != nil {
+		return err
+	}
+	r.apply(context, table, rows, block.Mend)
+	return nil
+}
+
+func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
+	table, err := r.partition.tableNamed(piece.Table)
+	if err != nil || !table.ID().Dense() {
+		return errMalformed
+	}
+	layer, complete, err := r.layer.add(piece)
+	var rows []row.Row
+	if complete {
+		rows = append(rows, layer)
+	}
+	r.apply(context, table, rows, piece.Mend)
+	return err
+}
+
+func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
+	table, err := r.partition.tableNamed(gone.Table)
+	if err != nil {
+		return err
+	}
+	rows := make([]row.Row, len(gone.Keys))
+	for i, key := range gone.Keys {
+		rows[i] = row.Row{Key: row.Key(key), Version: row.Version(gone.SenderFrontier)}
+	}
+	r.apply(context, table, rows, &wire.Mend{SenderFrontier: gone.SenderFrontier})
+	return nil
+}
+
+func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, mend *wire.Mend) {
+	p := r.partition
+	// Merging hides history: a row's first change since our frontier may be that old.
+	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
+	for batch := range slices.Chunk(rows, prefetch.Batch) {
+		keys := make([]row.Key, 0, prefetch.Batch)
+		for _, each := range batch {
+			keys = append(keys, each.Key)
+		}
+		p.Prefetch(table, keys)
+		for _, each := range batch {
+			p.Merge(table, each, arrival)
+			if mend != nil {
+				p.mend(table, each, row.Version(mend.SenderFrontier))
+			}
+		}
+	}
+	r.applied++
+}
+
+func (r *Receiver) advance(context Context, progress *wire.Progress) error {
+	from, to := row.Version(progress.From), row.Version(progress.From+progress.Advance)
+	if from != r.promised || to < from || progress.Covers != r.applied {
+		return fmt.Errorf("progress from %d over %d messages would leave a hole after %d and %d messages",
+			from, progress.Covers, r.promised, r.applied)
+	}
+	if len(progress.MarkVersions) != len(progress.MarkAgesMs) {
+		return errMalformed
+	}
+	r.promised, r.Drained, r.Restored = to, progress.Drained, progress.Restored
+	if to > from {
+		r.SenderFrontier = max(r.SenderFrontier, to)
+	}
+	// Below the sender's horizon the frontier moves in one step, so that the
+	// sessions that leave this copy need begin again only once.
+	if rows := r.partition.Rows; to >= r.horizon && to > rows.Frontier {
+		if rows.Frontier < r.horizon {
+			rows.Horizon = r.horizon
+		}
+		rows.Frontier = to
+	}
+	version := from
+	for i, age := range progress.MarkAgesMs {
+		version += row.Version(progress.MarkVersions[i])
+		if context.PingSent != frontier.Never {
+			r.partition.Timeline.Add(frontier.Mark{Version: version, AsOf: frontier.Anchor(age, context.PingSent)})
+		}
+	}
+	return nil
+}
+
+// maxTables bounds what a peer can make a partition allocate.
+const maxTables = 1 << 16
+
+// tableNamed returns the table that a message names.
+func (p *Partition) tableNamed(id uint64) (*rowset.Table, error) {
+	if table := p.Rows.Existing(row.Table(id)); table != nil {
+		return table, nil
+	}
+	if !row.Table(id).Valid() || len(p.Rows.Tables()) >= maxTables {
+		return nil, fmt.Errorf("%x cannot be a table", id)
+	}
+	return p.Rows.Table(row.Table(id)), nil
+}
+
+// liveRows gives a decoder its bases.
+type liveRows struct{ table *rowset.Table }
+
+func (l liveRows) Prefetch(firsts []row.Key) { l.table.Prefetch(firsts) }
+
+func (l liveRows) Base(first, last row.Key) (base row.Row, found bool) {
+	for slot := range l.table.Scan(first, last) {
+		if r := l.table.Row(slot); !r.Deleted() {
+			if found {
+				return row.Row{}, false
+			}
+			base, found = r, true
+		}
+	}
+	return base, found
+}

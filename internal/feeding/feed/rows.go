@@ -1,0 +1,101 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+)
+
+// Scratch is working memory, which the sessions of one connection share.
+type Scratch struct {
+	encoder coding.Encoder
+	chosen  []lack
+	changes []coding.Change
+	block   []byte
+}
+
+// appendRows takes a message's worth of rows off the queue, and appends a block for each table.
+func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	f := s.feed
+	f.unspill(now, min(pace.Bytes, maxBlockBytes))
+	chosen := f.choose(now, pace, scratch.chosen[:0])
+	scratch.chosen = chosen
+	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })
+	for len(chosen) > 0 {
+		run, most := 1, coding.MaxRows(f.partition.table(chosen[0].ref).ID())
+		for run < min(len(chosen), most) && chosen[run].ref.Table == chosen[0].ref.Table {
+			run++
+		}
+		out = append(out, s.pack(now, chosen[:run], scratch))
+		chosen = chosen[run:]
+	}
+	return out
+}
+
+// choose appends a message's worth of the rows whose turn it is. It takes as
+// many at once as are sure to fit, so that it waits for their entries together.
+func (f *Feed) choose(now time.Duration, pace Pace, chosen []lack) []lack {
+	widest := keyAndVersionBytes
+	for _, table := range f.partition.Rows.Tables() {
+		widest = max(widest, keyAndVersionBytes+table.ID().Width())
+	}
+	tickets := make([]priority.Ticket, 0, prefetch.Batch)
+	for bytes, raw, more := 0, 0, true; more && bytes < pace.Bytes && raw < maxBlockBytes; tickets = tickets[:0] {
+		for range min(1+min(pace.Bytes-bytes-1, maxBlockBytes-raw-1)/widest, prefetch.Batch) {
+			var ticket priority.Ticket
+			if ticket, more = f.queue.Pop(now, pace.BytesPerSecond); !more {
+				break
+			}
+			f.backlog.lacks.Prefetch(uint32(ticket))
+			tickets = append(tickets, ticket)
+		}
+		for _, ticket := range tickets {
+			entry := *f.backlog.at(ticket)
+			f.prefetchForSending(entry)
+			chosen = append(chosen, entry)
+			bytes, raw = bytes+int(entry.bytes), raw+f.partition.table(entry.ref).ID().Width()
+		}
+	}
+	return chosen
+}
+
+// maxBlockBytes bounds a block before coding, however cheap its rows were expected to be.
+const maxBlockBytes = 256 << 10
+
+// pack codes rows of one table, and takes them out of the backlog.
+func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.Message {
+	f := s.feed
+	table := f.partition.table(chosen[0].ref)
+	// A prefix is only safe if we know every key that the receiver has.
+	brief := f.partition.Rows.Frontier >= f.strangers
+	changes := scratch.changes[:0]
+	for _, entry := range chosen {
+		change := coding.Change{Row: f.partition.row(entry.ref)}
+		if entry.base != 0 {
+			change.Base = f.partition.bases.value(entry.ref.Table, entry.base)
+			table.PrefetchIndex(change.Key)
+		}
+		changes = append(changes, change)
+	}
+	// No prefix shorter than least would be cheaper to send.
+	least := max(row.RangeBits(table.Len(), 2), 1)
+	for i := range changes {
+		if brief && changes[i].Base != nil {
+			changes[i].Prefix = max(least, table.TellingBits(changes[i].Key))
+		}
+	}
+	scratch.changes, scratch.encoder.Compress = changes, f.delta
+	scratch.block = scratch.encoder.Append(scratch.block[:0], table.ID(), changes)
+	rows := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clone(scratch.block)}
+	for _, entry := range chosen {
+		f.delivered(now, entry.ref, scope{}.holding(f.partition.row(entry.ref)))
+	}
+	s.sent++
+	return &wire.Message{Body: &wire.Message_Rows{Rows: rows}}
+}

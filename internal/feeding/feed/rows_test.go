@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// deltaPair is two copies and a delta feed between them. A block that fails to
+// decode fails the test, where a real connection would quietly begin again.
+type deltaPair struct {
+	*testing.T
+	from, to *Partition
+	feed     *Feed
+	random   *rand.Rand
+}
+
+const deltaRows = 2000
+
+var deltaTable = row.NewTable("items", row.FP16, 128)
+
+func newDeltaPair(t *testing.T) deltaPair {
+	empty := func() *Partition {
+		p := NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(time.Minute, 0), &Memory{Fixed: 1 << 30})
+		t.Cleanup(p.Close)
+		return p
+	}
+	p := deltaPair{T: t, from: empty(), to: empty(), random: rand.New(rand.NewPCG(1, 2))}
+	p.feed = p.from.NewFeed(Options{Policy: priority.OldestFirst, Delta: true})
+	return p
+}
+
+// train moves deltaRows rows of a copy, from the given id on, by Gaussian steps.
+func (p deltaPair) train(copy *Partition, firstID uint64, version row.Version, step float64) {
+	table := copy.Rows.Table(deltaTable)
+	for id := range uint64(deltaRows) {
+		key, weights := deltaTable.Key(firstID+id), make([]float32, deltaTable.Dimension())
+		weight.Unpack(weights[:0], row.FP16, copy.Rows.Get(table, key).Value)
+		for i := range weights {
+			weights[i] += float32(step * p.random.NormFloat64())
+		}
+		copy.Merge(table, row.Row{Key: key, Version: version, Value: weight.Pack(nil, row.FP16, weights)}, Arrival{})
+	}
+}
+
+// session sends all that the receiver lacks, and returns the bytes of blocks for each row.
+func (p deltaPair) session(frontier row.Version) (perRow float64) {
+	p.from.Rows.Frontier = frontier
+	receiver, request := p.to.Subscribe()
+	sender, err := p.feed.Open(0, request)
+	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
+	for err == nil && !sender.Idle() {
+		message := sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil)[0]
+		perRow += float64(len(message.GetRows().GetBlock())) / deltaRows
+		reply, refusal := receiver.Handle(context, message)
+		if err = refusal; reply != nil {
+			err = sender.HandleDifferences(0, reply)
+		}
+	}
+	if err != nil {
+		p.Fatal(err)
+	}
+	sent := p.from.Rows.Table(deltaTable)
+	for slot := range sent.Scan(row.Range{}.Keys()) {
+		if want := sent.Row(slot); !bytes.Equal(p.to.Rows.Get(p.to.Rows.Table(deltaTable), want.Key).Value, want.Value) {
+			p.Fatalf("row %x differs", want.Key)
+		}
+	}
+	return perRow
+}
+
+func TestDeltaFeedsCompressNewRowsAndCodeChangedOnes(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.from, 0, 1, 0.1)
+	if got := p.session(1); got > 226 {
+		t.Errorf("a new row took %.1f bytes", got)
+	}
+	p.train(p.from, 0, 2, 0.001)
+	if got := p.session(2); got > 112 {
+		t.Errorf("a changed row took %.1f bytes", got)
+	}
+}
+
+func TestKeysGoInFullWhileTheReceiverHasRowsThatWeLack(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.from, 0, 1, 0.1)
+	p.session(1)
+	p.train(p.from, 0, 2, 0.001)
+	p.train(p.to, deltaRows, 3, 0.1) // from another sender, which is ahead of us
+	full := p.session(2)
+
+	p.train(p.from, deltaRows, 4, 0.1)
+	p.session(4)
+	p.train(p.from, 0, 5, 0.001)
+	if brief := p.session(5); brief > full-6 {
+		t.Errorf("a row took %.1f bytes once we had caught up, and %.1f before", brief, full)
+	}
+}

@@ -1,0 +1,186 @@
+package feed
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Sender is the sending end of a session. The connection pulls messages from
+// it, so a row is chosen, and its value read, only when it can leave.
+type Sender struct {
+	feed *Feed
+	// outbox goes before all else, and so before any Progress that covers it.
+	outbox []*wire.Message
+	// opening is the comparison that begins the session. No row is sent until it is done.
+	opening *comparison
+	audit   audit
+	// transfers is the dense layers being sent. The first may be part way.
+	transfers []transfer
+
+	// promised is the frontier that the receiver claimed, or has been told of since.
+	promised row.Version
+	// horizon is this copy's, when the session began.
+	horizon row.Version
+	// marksSent is the time of the last mark that the receiver has.
+	marksSent time.Duration
+	// sent counts the messages that carry rows.
+	sent              uint64
+	drained, restored bool
+}
+
+// Pace is what the connection can take.
+type Pace struct {
+	// Bytes is about how large a message should be.
+	Bytes int
+	// BytesPerSecond is this session's share of the link, or +Inf.
+	BytesPerSecond float64
+	// Serving says that lookups wait while the receiver handles a message, so that each must be little work.
+	Serving bool
+}
+
+// Open begins a session. It replaces the feed's last one, which must not be used again.
+func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error) {
+	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
+	for _, id := range request.Tables {
+		if _, err := f.partition.tableNamed(id); err != nil {
+			return nil, err
+		}
+	}
+	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
+	f.catchUp(now, theirs)
+	f.requeue(now)
+	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
+	f.sender = &Sender{
+		feed:      f,
+		outbox:    []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
+		opening:   newComparison(rows, scope{above: theirs, all: theirs < rows.Horizon}),
+		promised:  theirs,
+		horizon:   rows.Horizon,
+		marksSent: f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
+	}
+	return f.sender, nil
+}
+
+// Close ends the session. The feed goes on recording.
+func (s *Sender) Close() {
+	if s.feed.sender == s {
+		s.feed.sender = nil
+	}
+}
+
+// Comparing reports whether the session is still finding out what the receiver lacks.
+func (s *Sender) Comparing() bool { return !s.opening.done() }
+
+// Outrun reports whether tombstones that the receiver needs were lost since
+// the session began. Only a new session can make up for them.
+func (s *Sender) Outrun() bool {
+	return max(s.horizon, s.promised) < s.feed.partition.Rows.Horizon
+}
+
+// HandleDifferences takes the receiver's reply to a Digests.
+func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) error {
+	current := s.opening
+	if s.audit.running != nil {
+		current = s.audit.running
+	}
+	table := s.feed.partition.Rows.Existing(row.Table(reply.Table))
+	if table == nil {
+		return fmt.Errorf("differences in table %x, which was not compared", reply.Table)
+	}
+	found, err := current.answer(now, s.feed, table, reply)
+	if err != nil {
+		return err
+	}
+	s.queueFindings(table.ID(), found)
+	return nil
+}
+
+// HandleRead passes on the receiver's lookups of the row in a range of keys,
+// and returns that row's key.
+//
+// Now and then a range holds several rows. All get the credit: sending a cold
+// row early costs next to nothing, while a hot one that seems unread costs much.
+func (s *Sender) HandleRead(now time.Duration, id row.Table, keys row.Range, count float32) (key row.Key, known bool) {
+	return s.eachRead(id, keys, func(ref priority.Ref, ticket priority.Ticket) { s.feed.queue.Read(now, ref, ticket, count) })
+}
+
+func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref, priority.Ticket)) (key row.Key, known bool) {
+	const mostRows = 4
+	table := s.feed.partition.Rows.Existing(id)
+	if table == nil || id.Dense() {
+		return 0, false
+	}
+	rows := 0
+	for slot := range table.Scan(keys.Keys()) {
+		ticket, _ := s.feed.backlog.find(refOf(table, slot))
+		visit(refOf(table, slot), ticket)
+		if key, rows = table.Row(slot).Key, rows+1; rows == mostRows {
+			break
+		}
+	}
+	return key, rows > 0
+}
+
+// Next appends what should be sent next, apart from dense layers and Progress.
+// If it appends nothing, there is nothing to send for now.
+func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	if s.opening.canAsk() && len(s.outbox) == 0 {
+		return append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
+	}
+	if len(s.outbox) > 0 {
+		message := s.outbox[0]
+		s.outbox[0], s.outbox = nil, s.outbox[1:]
+		return append(out, message)
+	}
+	if s.Comparing() {
+		return out
+	}
+	if message := s.continueAudit(now, pace); message != nil {
+		return append(out, message)
+	}
+	return s.appendRows(now, pace, scratch, out)
+}
+
+// Progress returns the message that moves the receiver's frontier and dates
+// it, or nil if none can be sent yet. Its marks count back from the arrival
+// of the receiver's last ping. restored says that this copy holds all that it
+// may have fed before its last start.
+func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progress {
+	if s.Comparing() || len(s.outbox) > 0 {
+		return nil
+	}
+	if s.Idle() {
+		s.drained, s.restored = true, s.restored || restored
+	}
+	from := s.promised
+	s.promised = max(from, s.feed.Frontier())
+	progress := &wire.Progress{
+		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
+		Drained: s.drained, Restored: s.restored,
+	}
+	previous := from
+	for _, mark := range s.feed.partition.Timeline.After(s.marksSent) {
+		progress.MarkVersions = append(progress.MarkVersions, int64(mark.Version-previous))
+		progress.MarkAgesMs = append(progress.MarkAgesMs, frontier.Age(mark, pingArrived))
+		previous, s.marksSent = mark.Version, min(mark.AsOf, pingArrived)
+		if mark.AsOf >= pingArrived {
+			break // later marks would prove no more to this ping
+		}
+	}
+	return progress
+}
+
+// Idle reports whether the receiver has been sent all that this copy holds.
+func (s *Sender) Idle() bool {
+	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0
+}
+
+// HasNews reports whether a Progress now would be the first to say drained or restored.
+func (s *Sender) HasNews(restored bool) bool {
+	return (!s.drained || restored && !s.restored) && s.Idle()
+}

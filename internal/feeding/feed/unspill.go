@@ -1,0 +1,48 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+)
+
+// Spilled returns how many rows of the backlog are remembered only as a bit.
+func (f *Feed) Spilled() int { return f.spill.rows }
+
+func (f *Feed) spilledBytes(ref priority.Ref) int {
+	return keyAndVersionBytes + f.partition.table(ref).ID().Width()
+}
+
+// lacking returns what is known of a row that the receiver lacks, wherever that is kept.
+func (f *Feed) lacking(ref priority.Ref) (lack, bool) {
+	if ticket, waiting := f.backlog.find(ref); waiting {
+		return *f.backlog.at(ticket), true
+	}
+	floor, spilled := f.spill.find(ref)
+	return lack{ref: ref, floor: floor, held: floor}, spilled
+}
+
+// unspill takes spilled rows back into the backlog, ahead of a message of so many bytes.
+//
+// They get only half of the feed's room, or new changes would be left without
+// bases, and raw rows could keep the backlog too long for good. But once they
+// are the oldest rows, they get enough for the message even if there is no room.
+func (f *Feed) unspill(now time.Duration, bytes int) {
+	const mostRows = 1024
+	floors := &f.backlog.floors
+	for taken := 0; f.spill.rows > 0 && taken < mostRows; {
+		batch := f.spill.oldest[0]
+		floor, each := batch.floor, f.spilledBytes(batch.first)
+		needed := floors.Lowest(floor) == floor && floors.Below(floor+1)*each < bytes
+		if !needed && !f.hasRoom(2*(f.backlog.rows+batchSlots)) {
+			return
+		}
+		for ref := range batch.all() {
+			f.spill.remove(ref, each)
+			if f.partition.row(ref).Version > floor {
+				f.enter(now, lack{ref: ref, floor: floor, held: floor})
+				taken++
+			}
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// retryAfter is the least time between two subscriptions of one copy to one peer.
+const retryAfter = 200 * time.Millisecond
+
+// inbound is a session in which this copy receives.
+type inbound struct {
+	session
+	receiver *feed.Receiver
+}
+
+func (c *Copy) inboundFrom(peer *Peer) *inbound {
+	return first(c.inbound, func(in *inbound) bool { return in.peer == peer })
+}
+
+// subscribe asks a peer for this partition, unless it has been asked already or just now.
+func (c *Copy) subscribe(now time.Duration, peer *Peer) {
+	if retryAt, tried := c.retryAt[peer]; tried && now < retryAt || c.inboundFrom(peer) != nil || peer.closed.Load() {
+		return
+	}
+	c.retryAt[peer] = now + retryAfter
+	receiver, request := c.partition.Subscribe()
+	request.Preferred = c.preferred() && slices.ContainsFunc(c.inbound, func(in *inbound) bool { return c.isOurRelay(in.peer) })
+	if age := c.age(now, c.partition.Rows.Frontier); age != UnknownAge {
+		request.AgeMs = uint64(age/time.Millisecond) + 1
+	}
+	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
+	c.inbound = append(c.inbound, in)
+	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
+}
+
+func (c *Copy) closeInbound(in *inbound) { c.inbound = without(c.inbound, in) }
+
+func (c *Copy) unsubscribe(in *inbound) {
+	c.closeInbound(in)
+	in.post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
+}
+
+// handle takes one message from a peer. What belongs to no current session is ignored.
+func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || peer.closed.Load() {
+		return
+	}
+	switch body := message.Body.(type) {
+	case *wire.Message_Subscribe:
+		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe)
+	case *wire.Message_Question:
+		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
+	case *wire.Message_Answer:
+		c.heard(peer, message.Session, body.Answer)
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads:
+		if out := c.outboundTo(peer); out != nil && out.number == message.Session {
+			c.handleAsSender(context.Now, out, message)
+		}
+	default:
+		in := c.inboundFrom(peer)
+		if in == nil || in.number != message.Session {
+			return
+		}
+		if err := c.handleAsReceiver(in, context, incarnation, message); err != nil {
+			c.log.Warn("beginning a feed again", "from", peer.remote.Name, "error", err)
+			c.unsubscribe(in)
+		}
+	}
+}
+
+func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation uint64, message *wire.Message) error {
+	switch message.Body.(type) {
+	case *wire.Message_End:
+		c.closeInbound(in)
+		return nil
+	case *wire.Message_Audited:
+		c.audits++
+		c.audit(in.peer) // not before: a copy that is part mended would spread the rest
+		return nil
+	case *wire.Message_Progress:
+		if incarnation != c.options.Self.Incarnation {
+			return errors.New("progress is meant for another incarnation")
+		}
+	}
+	if back := c.outboundTo(in.peer); back != nil {
+		context.Back = back.feed
+	}
+	changed, mended := c.partition.Changed, c.partition.Mended
+	reply, err := in.receiver.Handle(context, message)
+	if err != nil {
+		return err
+	}
+	if found := c.partition.Mended - mended; found > 0 {
+		c.log.Warn("mended rows that had diverged", "from", in.peer.remote.Name, "rows", found)
+	}
+	switch {
+	case reply != nil:
+		in.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
+	case message.GetStart() != nil:
+		for _, drop := range message.GetStart().Drops {
+			c.dropTable(row.Table(drop.Table), row.Version(drop.Version))
+		}
+		c.dropShunned()
+	case message.GetProgress() != nil:
+		c.advanced(context.Now, in)
+	case c.partition.Changed != changed:
+		c.notifyAll()
+	}
+	return nil
+}
+
+func (c *Copy) dropShunned() {
+	for _, suspect := range slices.Clone(c.inbound) {
+		if slices.ContainsFunc(c.inbound, func(in *inbound) bool { return in.receiver.Shuns(suspect.receiver) }) {
+			c.unsubscribe(suspect)
+		}
+	}
+}
+
+// advanced follows each Progress, before the lock is released.
+func (c *Copy) advanced(now time.Duration, in *inbound) {
+	for _, out := range slices.Clone(c.outbound) {
+		if out.sender.Outrun() {
+			c.end(out)
+		}
+	}
+	if in.receiver.Restored {
+		c.syncedWith(in.peer.remote.Name)
+	}
+	c.observe(now)
+}

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/loan"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// A region's hosts share a certificate and name themselves, so one can take a relay's name.
+func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
+	for role, trusted := range map[Role]bool{Relay: true, Host: false} {
+		t.Run(role.String(), func(t *testing.T) {
+			relay := New(Options{
+				Self: Identity{Name: "relay", Site: "east", Role: Relay}, Partitions: 1, Target: time.Minute,
+				Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
+			})
+			relay.Shares(0) // from now on it is a voter
+			peer := relay.Connect(0, Identity{Name: "sibling", Site: "east", Role: role}, func() {})
+			now := 2 * loan.Term
+			frame, _ := proto.Marshal(&wire.Frame{
+				Ping: 1, Offer: &wire.Offer{Hops: []byte{1}}, Backing: &wire.Backing{Ping: peer.pingAt(now), Own: true},
+			})
+			if err := peer.Receive(now, frame); err != nil {
+				t.Fatal(err)
+			}
+			if shares, _ := relay.Shares(now); shares > 0 != trusted {
+				t.Errorf("on its word the relay may spend %v shares", shares)
+			}
+			var reply wire.Frame
+			if err := proto.Unmarshal(peer.Next(now, nil, math.Inf(1)), &reply); err != nil || reply.Backing.GetOwn() != trusted {
+				t.Errorf("the relay's vote for it is %v (%v)", reply.Backing, err)
+			}
+		})
+	}
+}

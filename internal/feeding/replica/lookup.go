@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+const (
+	// lockedRows is how many rows a lookup reads before it lets writers in.
+	lockedRows = 128
+	// wholeAhead is how many rows ahead of its reading a lookup asks for the whole of each.
+	wholeAhead = 7
+)
+
+// Reader looks up rows across a node's copies. A lookup mostly waits for memory,
+// and has only a few rows in each partition. So it locks all that it touches,
+// and waits for their rows together. A Reader is for one goroutine at a time.
+type Reader struct {
+	node *Node
+	// locked lists the partitions in use, and views has them by partition.
+	locked []partition.ID
+	views  []view
+	// byRow points into views.
+	byRow []*view
+}
+
+type view struct {
+	copy  *Copy
+	table *rowset.Table // nil if the copy has none of its rows
+}
+
+// NewReader returns a reader, which is worth keeping for many lookups.
+func (n *Node) NewReader() *Reader { return &Reader{node: n, views: make([]view, len(n.copies))} }
+
+// Lookup calls found for each key in turn, with a row that is good only during
+// that call. A row that does not exist has a nil value, and still a version.
+// If the error is not nil it is a *NotReady, and what was found must not be served.
+func (r *Reader) Lookup(now func() time.Duration, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+	for first := 0; first < len(keys); first += lockedRows {
+		if err := r.lookUpSome(now, id, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
+	defer r.reset()
+	if err := r.place(id, keys[first:]); err != nil {
+		return err
+	}
+	r.lock(id)
+	defer r.unlock()
+	readTogether(r.byRow, keys, first, found)
+	afterwards := now() // so that a pause while reading cannot outlast the proof
+	for _, p := range r.locked {
+		if err := r.views[p].copy.ready(afterwards); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// place finds the copy of each key, and has it count the lookup.
+func (r *Reader) place(id row.Table, keys []row.Key) error {
+	draw := uint64(id.Key(r.node.lookups.Add(1))) // a key is a number scrambled
+	for i, key := range keys {
+		p := partition.Of(key, len(r.views))
+		v := &r.views[p]
+		if v.copy == nil {
+			if v.copy = r.node.Copy(p); v.copy == nil {
+				return &NotReady{Partition: p, Reason: Stopped, Age: UnknownAge}
+			}
+			r.locked = append(r.locked, p)
+		}
+		v.copy.sampler.Observe(id, key, draw+uint64(i))
+		r.byRow = append(r.byRow, v)
+	}
+	return nil
+}
+
+func (r *Reader) lock(id row.Table) {
+	slices.Sort(r.locked)
+	for _, p := range r.locked {
+		v := &r.views[p]
+		v.copy.mu.RLock()
+		v.table = v.copy.partition.Rows.Existing(id)
+	}
+}
+
+func (r *Reader) unlock() {
+	for _, p := range r.locked {
+		r.views[p].copy.mu.RUnlock()
+	}
+}
+
+func (r *Reader) reset() {
+	for _, p := range r.locked {
+		r.views[p] = view{}
+	}
+	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
+}
+
+// readTogether takes each step for all its rows before the next: index, the start of the row, and
+// only then reading. Asking for whole rows sooner would fill the processor's queue with a few
+// of them, each waiting for its page table.
+func readTogether(views []*view, keys []row.Key, first int, found func(int, row.Row)) {
+	var slots [lockedRows]store.Slot
+	var guessed [lockedRows]bool
+	for i, v := range views {
+		if v.table != nil {
+			v.table.PrefetchIndex(keys[first+i])
+		}
+	}
+	for i, v := range views {
+		if v.table != nil {
+			slots[i], guessed[i] = v.table.PrefetchKey(keys[first+i])
+		}
+	}
+	asked := 0
+	for i, v := range views {
+		for ; asked < min(i+wholeAhead, len(views)); asked++ {
+			if guessed[asked] {
+				views[asked].table.PrefetchRow(slots[asked], true)
+			}
+		}
+		rows, key := v.copy.partition.Rows, keys[first+i]
+		if guessed[i] {
+			if stored := v.table.Row(slots[i]); stored.Key == key {
+				found(first+i, rows.Answer(stored))
+				continue
+			}
+		}
+		found(first+i, rows.Get(v.table, key))
+	}
+}
+
+// Read is Lookup with no proof of freshness. It is for an origin, which has its own.
+func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	rows := c.partition.Rows
+	table := rows.Existing(id)
+	for i, key := range keys {
+		if table != nil && i%prefetch.Batch == 0 {
+			table.Prefetch(keys[i:min(i+prefetch.Batch, len(keys))])
+		}
+		found(i, rows.Get(table, key))
+	}
+}
+
+// Scan is Lookup for up to limit rows and tombstones, in order of key, from a
+// key on. If there are more it returns where to go on. It is not counted as reads.
+func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	next, more = c.scan(id, from, limit, found)
+	return next, more, c.ready(now())
+}
+
+// List is Scan with no proof of freshness, for an origin. It also returns the frontier.
+func (c *Copy) List(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, frontier row.Version) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	next, _ = c.scan(id, from, limit, found)
+	return next, c.partition.Rows.Frontier
+}
+
+func (c *Copy) scan(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool) {
+	rows := c.partition.Rows
+	if table := rows.Existing(id); table != nil {
+		for slot := range table.Scan(from, math.MaxUint64) {
+			r := table.Row(slot)
+			if limit--; limit < 0 {
+				next, more = r.Key, true
+				break
+			}
+			found(rows.Answer(r))
+		}
+	}
+	return next, more
+}

@@ -1,0 +1,214 @@
+// Package replica is the part that every node runs, whatever its role: its
+// copies of partitions, and the feed sessions that join them to its peers.
+//
+// A driver gives a [Node] the time, calls Tick, and carries frames between
+// each [Peer] and its connection. The package has no socket, file, goroutine
+// or clock of its own, so the simulation drives the same code as a process does.
+//
+// It is safe for concurrent use. Locks are taken in the order Copy, then Node
+// or Peer; those two are never held while taking another. Only a
+// [Reader] holds several copies' locks, which it takes in order of partition.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Role is what a node does.
+type Role uint8
+
+// The roles, in the order in which a row passes through them.
+const (
+	Origin Role = iota + 1
+	Relay
+	Host
+)
+
+func (r Role) String() string {
+	if r < Origin || r > Host {
+		return "unknown"
+	}
+	return [...]string{Origin: "origin", Relay: "relay", Host: "host"}[r]
+}
+
+// Identity is who a node is.
+type Identity struct {
+	Cluster, Name, Site, Address string
+	Role                         Role
+	// Incarnation is drawn at random at each start.
+	Incarnation uint64
+}
+
+// Options is fixed for the life of a node.
+type Options struct {
+	Self       Identity
+	Partitions int
+	// A change should arrive within Target, and must within Bound. A Bound of zero is none.
+	Target, Bound time.Duration
+
+	// Policy and Delta say how feeds send across sites. FeedMemory is feed.Memory's Fixed.
+	Policy     priority.Policy
+	Delta      bool
+	FeedMemory int64
+
+	// Regions, on an origin, lists the sites that it has a link to.
+	Regions []string
+	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
+	Relays func(partition.ID) []string
+	// NoRefill, on a relay, has it believe no host, at the price of fetching lost rows from afar.
+	NoRefill bool
+	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
+	Route func(partition.ID, route.View) route.Choice
+	// Inherits names, for each relay of a region that has links to others, the sibling whose heir it is.
+	Inherits map[string]string
+
+	Log *slog.Logger
+}
+
+// Node is one process's copies and peers.
+type Node struct {
+	options  Options
+	memory   feed.Memory
+	copies   []atomic.Pointer[Copy] // by partition
+	sessions atomic.Uint64          // the last session number used
+	lookups  atomic.Uint64          // counts them, to vary which rows are sampled
+	offer    atomic.Pointer[offer]
+	reach    atomic.Int32
+	traffic  traffic
+
+	mu sync.Mutex
+	// peers is replaced, never changed, so it can be read after unlocking.
+	peers   []*Peer
+	report  []byte
+	weights map[row.Table]float64
+	lending
+}
+
+// New returns a node that holds no partition yet.
+func New(options Options) *Node {
+	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
+	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
+	n.memory.Fixed = options.FeedMemory
+	n.offer.Store(&offer{})
+	n.traffic.slowUntil = map[string]time.Duration{}
+	return n
+}
+
+// Hold returns the node's copy of a partition, starting an empty one if it has none.
+func (n *Node) Hold(now time.Duration, id partition.ID) *Copy {
+	if held := n.Copy(id); held != nil {
+		return held
+	}
+	c := newCopy(now, n, id)
+	n.copies[id].Store(c)
+	return c
+}
+
+// Copy returns the node's copy of a partition, or nil.
+func (n *Node) Copy(id partition.ID) *Copy {
+	if int(id) >= len(n.copies) {
+		return nil
+	}
+	return n.copies[id].Load()
+}
+
+// Release frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
+func (n *Node) Release(id partition.ID) {
+	if c := n.copies[id].Swap(nil); c != nil {
+		c.close()
+	}
+}
+
+// Close releases every copy.
+func (n *Node) Close() {
+	for c := range n.held {
+		n.Release(c.id)
+	}
+}
+
+func (n *Node) held(yield func(*Copy) bool) {
+	for i := range n.copies {
+		if c := n.copies[i].Load(); c != nil && !yield(c) {
+			return
+		}
+	}
+}
+
+// TickEvery returns how often to call Tick. All that a host does on a tick is
+// paced by pings or slower, and waking is most of what an idle process costs.
+func (n *Node) TickEvery() time.Duration {
+	const often, ticksPerPing = 20 * time.Millisecond, 4
+	if n.options.Self.Role == Host {
+		return max(often, n.options.pingEvery()/ticksPerPing)
+	}
+	return often
+}
+
+// Tick does all that depends on time passing. It must not run beside itself.
+func (n *Node) Tick(now time.Duration) {
+	peers := n.connected()
+	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.remote.Role == Host })
+	next := &offer{}
+	n.traffic.beginTick()
+	for c := range n.held {
+		c.tick(now, sources, next)
+		if n.options.Self.Role == Host {
+			c.reportSamples(now)
+		}
+	}
+	if !next.equal(n.offer.Load()) {
+		n.offer.Store(next)
+	}
+	for _, peer := range peers {
+		peer.tick(now)
+	}
+}
+
+// SetWeights says how much each table's staleness counts. The map must not change afterwards.
+func (n *Node) SetWeights(weights map[row.Table]float64) {
+	n.mu.Lock()
+	n.weights = weights
+	n.mu.Unlock()
+	for c := range n.held {
+		c.mu.Lock()
+		c.applyWeights()
+		c.mu.Unlock()
+	}
+}
+
+// SetReport sets what the node tells its peers on the way to the origin, once a second.
+func (n *Node) SetReport(report []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.report = report
+}
+
+// Ready returns nil if every copy may answer, and otherwise the first *NotReady.
+func (n *Node) Ready(now time.Duration) error {
+	for c := range n.held {
+		if err := c.Ready(now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reach returns how many other sites the node is connected to.
+func (n *Node) Reach() int { return int(n.reach.Load()) }
+
+func (n *Node) connected() []*Peer {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.peers
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Status is a node at one moment.
+type Status struct {
+	Copies []CopyStatus
+	Peers  []PeerStatus
+	// FeedBytes is the memory that feeds take, out of FeedLimit. BaseBytes of it holds bases.
+	FeedBytes, FeedLimit, BaseBytes int64
+}
+
+// CopyStatus is one partition's copy.
+type CopyStatus struct {
+	Partition partition.ID
+	Frontier  row.Version
+	// Age is the frontier's proved age, or UnknownAge.
+	Age              time.Duration
+	Rows, Tombstones int
+	Bytes, BaseBytes int64
+	// NotReady is why a relay's or host's copy would refuse, or nil.
+	NotReady error
+	// Leading: an origin's copy feeds the regions.
+	Leading bool
+	// ImportsFrom is the site from which a relay brings the partition in, or "".
+	ImportsFrom string
+	// Audits counts the audits of this copy that have finished, and Mended the rows put right.
+	Audits, Mended int
+	Feeds          []FeedStatus
+}
+
+// FeedStatus is one feed that leaves a copy.
+type FeedStatus struct {
+	// Site is the receiver's. Receiver is its name, or "" if the feed has no session.
+	Site, Receiver string
+	// Age is that of the frontier that the receiver is believed to have, or UnknownAge.
+	Age          time.Duration
+	BacklogRows  int
+	BacklogBytes int64
+	// SpilledRows are those of the backlog that had no room in the feeds' memory.
+	SpilledRows int
+	// OverdueRows are those of a session's backlog that have missed the target, or have never arrived.
+	OverdueRows int
+	// Comparing: the session is still finding out what the receiver lacks.
+	Comparing, Auditing bool
+}
+
+// PeerStatus is one connection.
+type PeerStatus struct {
+	Identity
+	// Report is the last that the peer sent, or nil.
+	Report    []byte
+	ReportAge time.Duration
+}
+
+// Status describes the node.
+func (n *Node) Status(now time.Duration) Status {
+	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
+	for c := range n.held {
+		held := c.Status(now)
+		status.Copies = append(status.Copies, held)
+		status.BaseBytes += held.BaseBytes
+	}
+	for _, p := range n.connected() {
+		p.mu.Lock()
+		status.Peers = append(status.Peers, PeerStatus{Identity: p.remote, Report: p.report, ReportAge: max(0, now-p.reportArrived)})
+		p.mu.Unlock()
+	}
+	return status
+}
+
+// Status describes the copy.
+func (c *Copy) Status(now time.Duration) CopyStatus {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	frontier := c.partition.Rows.Frontier
+	status := CopyStatus{
+		Partition: c.id, Frontier: frontier, Age: c.age(now, frontier),
+		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended, BaseBytes: c.partition.BaseBytes(),
+	}
+	status.Rows, status.Tombstones, status.Bytes = c.partition.Rows.Size()
+	if c.options.Self.Role != Origin {
+		status.NotReady = c.ready(now)
+	}
+	if c.importing {
+		status.ImportsFrom = c.route.value
+	}
+	for _, out := range c.outbound {
+		feed := FeedStatus{
+			Site: out.peer.remote.Site, Receiver: out.peer.remote.Name, Age: c.age(now, out.feed.Frontier()),
+			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(), SpilledRows: out.feed.Spilled(),
+		}
+		feed.BacklogRows, feed.BacklogBytes = out.feed.Backlog()
+		feed.OverdueRows = out.feed.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
+		status.Feeds = append(status.Feeds, feed)
+	}
+	for _, region := range c.regions {
+		if region.session == nil {
+			feed := FeedStatus{Site: region.site, Age: c.age(now, region.feed.Frontier()), SpilledRows: region.feed.Spilled()}
+			feed.BacklogRows, feed.BacklogBytes = region.feed.Backlog()
+			status.Feeds = append(status.Feeds, feed)
+		}
+	}
+	return status
+}

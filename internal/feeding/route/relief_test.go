@@ -1,0 +1,78 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// through returns a partition that enters at r0, and the regions that stand in for that, in order.
+func through(plan *Plan) (p partition.ID, standIns []string) {
+	p = partition.ID(slices.IndexFunc(plan.paths, func(on path) bool { return on[0] == fromOrigin }))
+	for _, r := range plan.ranks[p][1:] {
+		standIns = append(standIns, plan.topology.Regions[r].Name)
+	}
+	return p, standIns
+}
+
+func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
+	const fresh, backlog, late = time.Second, 9 * time.Minute, 13 * time.Minute
+	for name, c := range map[string]struct {
+		egress float64
+		// own is the partition's age, which comes from r0. r2 offers it at offered.
+		own, offered, fromOrigin, fromR2 time.Duration
+		want                             string
+	}{
+		"all is well":                    {0, fresh, fresh, fresh, fresh, ""},
+		"the least loaded link is taken": {0, backlog, fresh, fresh, fresh, "r2"},
+		"every link has a backlog":       {0, backlog, fresh, backlog, backlog, ""},
+		"but this one is late":           {0, late, fresh, late, backlog, "r2"},
+		"the region is catching up":      {0, late, fresh, late, late, ""},
+		"the way into r0 is slow":        {0, backlog, backlog, fresh, fresh, origin},
+		"a shared egress is spared":      {1e9, backlog, backlog, fresh, fresh, ""},
+	} {
+		plan := NewPlan(mesh(4, c.egress, even))
+		p, _ := through(plan)
+		view := View{
+			Age: c.own, Source: "r0", Stalling: true,
+			Offers: []Offer{
+				{Site: origin, Load: Load{2, c.fromOrigin}},
+				{Site: "r0", Hops: 1, Age: c.offered, Load: Load{3, c.own}},
+				{Site: "r2", Hops: 2, Age: c.offered, Load: Load{3, c.fromR2}},
+			},
+		}
+		if choice := plan.Choose("r1", p, view); choice.Relief != c.want || choice.Site != "r0" {
+			t.Errorf("%s: %+v, want relief from %q", name, choice, c.want)
+		}
+		if view.Stalling = false; c.own == late && c.fromR2 == backlog && plan.Choose("r1", p, view).Relief != "" {
+			t.Errorf("%s: it left a link that was holding its own for one that is full", name)
+		}
+		if view.Diverted = "r2"; plan.Choose("r1", p, view).Site != "r2" {
+			t.Errorf("%s: a diversion was not followed", name)
+		}
+		if view.Diverted = "r3"; plan.Choose("r1", p, view).Site != "r0" {
+			t.Errorf("%s: a diversion outlived its offer", name)
+		}
+	}
+}
+
+func TestASilentNeighbourIsLeftEarlyOnlyWhereThatIsCheap(t *testing.T) {
+	plan := NewPlan(mesh(4, 0, even))
+	p, standIns := through(plan)
+	choose := func(region string, age, originSilence time.Duration) Choice {
+		offers := []Offer{{Site: origin, Silence: originSilence}, {Site: "r0", Hops: 1, Age: age, Silence: 2 * hush}}
+		return plan.Choose(region, p, View{Age: age, Source: "r0", Offers: offers})
+	}
+	first, second := choose(standIns[0], time.Second, 0), choose(standIns[1], time.Second, 0)
+	if first.Site != origin || first.Wait >= stagger || second.Wait < first.Wait+stagger {
+		t.Errorf("the stand-ins chose %+v and %+v", first, second)
+	}
+	if choice := choose(standIns[0], 9*time.Minute, 0); choice.Site != "r0" {
+		t.Errorf("with a backlog: %+v", choice)
+	}
+	if choice := choose(standIns[0], time.Second, 2*hush); choice.Site != "r0" {
+		t.Errorf("after a pause of its own: %+v", choice)
+	}
+}

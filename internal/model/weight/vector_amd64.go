@@ -1,0 +1,71 @@
+//go:build !purego
+
+package weight
+
+import (
+	"github.com/klauspost/cpuid/v2"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Each function here handles as many whole groups of eight weights as it can,
+// and says how far it got. Plain Go does the rest.
+
+var vectors = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
+
+func packFP16Vector(packed []byte, weights []float32) (done int) {
+	if done = len(weights) &^ 7; done == 0 || !vectors {
+		return 0
+	}
+	narrow(&packed[:2*done][0], &weights[0], done)
+	return done
+}
+
+func unpackFP16Vector(weights []float32, packed []byte) (done int) {
+	if done = len(weights) &^ 7; done == 0 || !vectors {
+		return 0
+	}
+	widen(&weights[0], &packed[:2*done][0], done)
+	return done
+}
+
+func compareVector(format row.Format, a, b []byte) (steps Steps, bytes int) {
+	if bytes = len(a) &^ (format.Bytes(8) - 1); bytes == 0 || !vectors {
+		return Steps{}, 0
+	}
+	switch format {
+	case row.FP16:
+		steps.Sizes, steps.Squares = stepsFP16(&a[0], &b[0], bytes)
+	case row.BF16:
+		steps.Sizes, steps.Squares = stepsBF16(&a[0], &b[0], bytes)
+	default:
+		steps.Sizes, steps.Squares = stepsFP32(&a[0], &b[0], bytes)
+	}
+	return steps, bytes
+}
+
+func compareCodesVector(a, b []byte, gridA, gridB Grid) (steps Steps, done int) {
+	if done = len(a) &^ 7; done == 0 || !vectors {
+		return Steps{}, 0
+	}
+	steps.Sizes, steps.Squares = stepsInt8(&a[0], &b[0], done, gridA, gridB)
+	return steps, done
+}
+
+//go:noescape
+func narrow(packed *byte, weights *float32, count int)
+
+//go:noescape
+func widen(weights *float32, packed *byte, count int)
+
+//go:noescape
+func stepsFP32(a, b *byte, bytes int) (sizes, squares float32)
+
+//go:noescape
+func stepsFP16(a, b *byte, bytes int) (sizes, squares float32)
+
+//go:noescape
+func stepsBF16(a, b *byte, bytes int) (sizes, squares float32)
+
+//go:noescape
+func stepsInt8(a, b *byte, bytes int, gridA, gridB Grid) (sizes, squares float32)

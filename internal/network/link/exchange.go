@@ -1,0 +1,165 @@
+// Package link connects a node to its peers over TCP, within the budgets.
+//
+// A connection opens with a hello each way, and then carries the replica's frames:
+//
+//	hello:  port.FeedByte, length (2 bytes, big-endian), JSON
+//	frame:  length (uvarint), bytes
+//
+// Under TLS the caller first knocks, in the clear, with a hello that has only its
+// site. Then comes the handshake, and all the rest is inside TLS.
+//
+// Between sites every byte, handshakes and hellos included, waits for a turn from package
+// budget. A frame is asked for only during a turn, so that rows are chosen at
+// the last moment. Inside a site there is no budget.
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+// Share is this node's part of every budget out of its site.
+type Share = budget.Share
+
+// Usage is what this node has sent on one link, and under which budget.
+type Usage = budget.Usage
+
+// Remote is a node to keep a connection to.
+type Remote struct{ Name, Site, Address string }
+
+// peer is the replica's end of one connection. See [replica.Peer].
+type peer interface {
+	Receive(now time.Duration, frame []byte) error
+	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
+	Weight() int
+	Close()
+}
+
+// Exchange holds all of a node's feed connections. It is safe for concurrent use.
+type Exchange struct {
+	// Chores, if set before Run, paces the taking in of frames.
+	Chores *chore.Pacer
+
+	// Credentials, if set before Run, puts every connection under TLS.
+	Credentials *trust.Credentials
+
+	// Dial opens a TCP connection. It may be replaced before Run.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	hello     hello
+	log       *slog.Logger
+	connect   func(remote replica.Identity, wake func()) peer
+	tick      func(now time.Duration)
+	tickEvery func() time.Duration
+	throttle  *throttle
+	changed   chan struct{} // remotes has changed
+
+	mu        sync.Mutex
+	remotes   []Remote
+	sessions  map[seat]*session
+	refusedAt time.Time // when a refusal was last logged
+}
+
+// NewExchange returns an exchange for the node. Nothing leaves the site until
+// both SetBudgets and SetShare have been called.
+func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
+	return &Exchange{
+		Dial:      dial,
+		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
+		log:       log,
+		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
+		tick:      node.Tick,
+		tickEvery: node.TickEvery,
+		throttle:  newThrottle(),
+		changed:   make(chan struct{}, 1),
+		sessions:  map[seat]*session{},
+	}
+}
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
+// SetPeers says whom to keep dialled. Connections to those left out are closed.
+func (x *Exchange) SetPeers(remotes []Remote) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.remotes = slices.Clone(remotes)
+	signal(x.changed)
+}
+
+// SetBudgets sets the bits a second of each whole link out of this site, by the
+// site at its far end, and of all of them together. An egress of zero is no limit.
+func (x *Exchange) SetBudgets(links map[string]float64, egress float64) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetBudgets(now, links, egress) })
+}
+
+// SetShare sets or renews this node's part of the budgets.
+func (x *Exchange) SetShare(share Share) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetShare(now, share) })
+}
+
+// Usage lists the links out of this site.
+func (x *Exchange) Usage() (usage []Usage) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) { usage = gate.Usage(now) })
+	return usage
+}
+
+// Run dials, accepts and ticks the node until ctx ends or the listener closes.
+// It returns once nothing will call the node again.
+func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+
+	tasks.Go(func() { every(ctx, x.tickEvery(), func() { x.tick(clock.Now()) }) })
+	tasks.Go(func() { x.throttle.run(ctx) })
+	tasks.Go(func() { x.dialAll(ctx) })
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			tasks.Go(func() { x.answer(ctx, conn.(*net.TCPConn)) })
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default:
+			return fmt.Errorf("accepting feeds: %w", err)
+		}
+	}
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+// signal marks a channel of capacity one, and never blocks.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

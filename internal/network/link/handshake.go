@@ -1,0 +1,183 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+const (
+	// dialTimeout is short because TCP backs off: after a cut heals, a new SYN
+	// gets through sooner than an old one's next retry.
+	dialTimeout = 2500 * time.Millisecond
+
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = time.Second
+
+	// complainEvery spaces out log lines about a fault that lasts.
+	complainEvery = 30 * time.Second
+)
+
+// dialAll runs one keepDialled for each remote, as the list changes.
+func (x *Exchange) dialAll(ctx context.Context) {
+	var diallers sync.WaitGroup
+	defer diallers.Wait()
+	running := map[Remote]context.CancelFunc{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-x.changed:
+		}
+		x.mu.Lock()
+		wanted := x.remotes
+		x.mu.Unlock()
+		for remote, stop := range running {
+			if !slices.Contains(wanted, remote) {
+				stop()
+				delete(running, remote)
+			}
+		}
+		for _, remote := range wanted {
+			if running[remote] == nil {
+				dialling, stop := context.WithCancel(ctx)
+				running[remote] = stop
+				diallers.Go(func() { x.keepDialled(dialling, remote) })
+			}
+		}
+	}
+}
+
+func (x *Exchange) keepDialled(ctx context.Context, remote Remote) {
+	retry := firstRetry
+	var complainedAt time.Time
+	for {
+		began := time.Now()
+		err := x.call(ctx, remote)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil && time.Since(began) > lastRetry:
+			retry, complainedAt = firstRetry, time.Time{}
+		case err != nil && retry == lastRetry && time.Since(complainedAt) > complainEvery:
+			x.log.Warn("cannot connect; still trying", "peer", remote.Name, "address", remote.Address, "reason", err)
+			complainedAt = time.Now()
+		}
+		if !clock.Sleep(ctx, retry/2+rand.N(retry/2)) {
+			return
+		}
+		retry = min(2*retry, lastRetry)
+	}
+}
+
+// call dials a remote and serves the connection until it ends. An error means that it never began.
+func (x *Exchange) call(ctx context.Context, remote Remote) error {
+	s := newSocket(ctx)
+	defer s.Close()
+	if err := x.meterIfRemote(s, remote.Site); err != nil {
+		return err
+	}
+	if err := x.introduce(s, remote.Address); err != nil {
+		return err
+	}
+	answer, err := readHello(s.stream())
+	if err != nil {
+		return fmt.Errorf("no hello came back (if it refused this node, its log says why): %w", err)
+	}
+	if err := cmp.Or(s.vouch(answer.Node), x.hello.admit(answer)); err != nil {
+		return err
+	}
+	if found := answer.Node; found.Name != remote.Name || found.Site != remote.Site {
+		return fmt.Errorf("found %q of site %q there, not %q of %q; check the addresses in the configuration", found.Name, found.Site, remote.Name, remote.Site)
+	}
+	x.serve(s, answer.Node)
+	return nil
+}
+
+// introduce connects, and sends this node's hello.
+func (x *Exchange) introduce(s *socket, address string) error {
+	if x.Credentials == nil {
+		return s.dial(x.Dial, address, x.hello)
+	}
+	if err := s.dial(x.Dial, address, x.hello.knock()); err != nil {
+		return err
+	}
+	if err := s.secure(tls.Client, x.Credentials); err != nil {
+		return err
+	}
+	return x.hello.writeTo(s.stream())
+}
+
+// answer greets a caller and serves the connection until it ends.
+func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
+	s := newSocket(ctx)
+	defer s.Close()
+	if s.attach(conn) != nil {
+		return
+	}
+	caller, err := readHello(s)
+	if err != nil {
+		return
+	}
+	if err := x.meterIfRemote(s, caller.Node.Site); err != nil {
+		x.logRefusal(conn, caller.Node, err)
+		return // with no budget, not even a refusal may be sent
+	}
+	if caller, err = x.greet(s, caller); err == nil {
+		x.serve(s, caller.Node)
+	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
+		x.logRefusal(conn, caller.Node, err)
+		_, _ = io.CopyN(io.Discard, s, maxHello) // a reset now could overtake the answer that explains it
+	}
+}
+
+// greet answers a caller's first hello. It returns the caller's true one, and why it may not stay, if so.
+func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
+	switch {
+	case x.Credentials == nil:
+		return first, cmp.Or(x.hello.writeTo(s), x.hello.admit(first))
+	case !first.Knock:
+		return first, cmp.Or(x.hello.knock().writeTo(s), errors.New("this node uses TLS and it does not; give --tls to every node, or to none"))
+	}
+	if err := s.secure(tls.Server, x.Credentials); err != nil {
+		return first, err
+	}
+	if holder := s.cipher.holder; holder.Site != first.Node.Site {
+		return first, fmt.Errorf("it knocked as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
+	}
+	if caller, err = readHello(s.stream()); err != nil {
+		return first, err
+	}
+	if err := s.vouch(caller.Node); err != nil {
+		return caller, err // an impostor learns nothing
+	}
+	return caller, cmp.Or(x.hello.writeTo(s.stream()), x.hello.admit(caller))
+}
+
+func (x *Exchange) meterIfRemote(s *socket, site string) error {
+	if site == x.hello.Node.Site {
+		return nil
+	}
+	return s.meter(x.throttle, site)
+}
+
+func (x *Exchange) logRefusal(conn net.Conn, caller replica.Identity, reason error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if time.Since(x.refusedAt) > complainEvery {
+		x.refusedAt = time.Now()
+		x.log.Warn("refused a connection", "peer", caller.Name, "from", conn.RemoteAddr().String(), "reason", reason)
+	}
+}

@@ -1,0 +1,154 @@
+package link
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// batch is about how many bytes one system call moves.
+const batch = 64 << 10
+
+// seat is a node's identity across its restarts. A seat has one session at a time.
+type seat struct {
+	role                replica.Role // so that a host, which names itself, cannot unseat a relay
+	name, site, address string
+}
+
+// session moves frames between a socket and a peer.
+type session struct {
+	socket *socket
+	peer   peer
+	wake   chan struct{}
+	ended  chan struct{} // closed once the peer is
+	frame  []byte        // the sender's scratch
+}
+
+// serve runs a connection whose hellos have been exchanged, until it fails.
+func (x *Exchange) serve(socket *socket, remote replica.Identity) {
+	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
+	defer x.takeSeat(seat{remote.Role, remote.Name, remote.Site, remote.Address}, s)()
+
+	s.peer = x.connect(remote, func() { signal(s.wake) })
+	defer s.peer.Close()
+	x.log.Info("connected", "peer", remote.Name, "site", remote.Site)
+
+	socket.cipher.endGreeting()
+	var sender sync.WaitGroup
+	sender.Go(func() { socket.fail(s.send()) })
+	socket.fail(readFrames(socket.stream(), func(frame []byte) error {
+		now := clock.Now()
+		defer x.Chores.Done(now)
+		return s.peer.Receive(now, frame)
+	}))
+	sender.Wait()
+	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
+		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)
+	}
+}
+
+// takeSeat ends the seat's earlier session, which its caller has given up on,
+// and returns the function that vacates the seat again.
+func (x *Exchange) takeSeat(at seat, s *session) (vacate func()) {
+	x.mu.Lock()
+	earlier := x.sessions[at]
+	x.sessions[at] = s
+	x.mu.Unlock()
+	if earlier != nil {
+		earlier.socket.fail(errors.New("it has connected again"))
+		<-earlier.ended
+	}
+	return func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if x.sessions[at] == s {
+			delete(x.sessions, at)
+		}
+		close(s.ended)
+	}
+}
+
+// readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.
+func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
+	reader := bufio.NewReaderSize(stream, batch)
+	var frame []byte
+	for {
+		length, err := binary.ReadUvarint(reader)
+		if err != nil {
+			return err
+		}
+		if length == 0 || length > replica.MaxFrame {
+			return fmt.Errorf("malformed frame: its length is %d, outside 1 to %d", length, replica.MaxFrame)
+		}
+		frame = slices.Grow(frame[:0], int(length))[:length]
+		if _, err := io.ReadFull(reader, frame); err != nil {
+			return err
+		}
+		if err := deliver(frame); err != nil {
+			return err
+		}
+	}
+}
+
+// send takes turns for as long as the peer has frames, and sleeps when it has none.
+func (s *session) send() error {
+	for {
+		turn, err := s.socket.awaitTurn(s.peer.Weight)
+		if err != nil {
+			return err
+		}
+		more, err := s.use(turn)
+		s.socket.finishTurn()
+		if err != nil {
+			return err
+		}
+		if more {
+			continue
+		}
+		select {
+		case <-s.wake:
+		case <-s.socket.ctx.Done():
+			return s.socket.ctx.Err()
+		}
+	}
+}
+
+// use writes up to a turn's bytes, and reports whether there may be more. While
+// there are, it writes whole segments only: the end of a frame waits for the next
+// turn, since a short segment costs as much in headers as a full one.
+func (s *session) use(turn budget.Turn) (more bool, err error) {
+	step := max(batch/turn.Unit, 1) * turn.Unit
+	for left := turn.Bytes; left > 0; left -= step {
+		want := min(left, step)
+		for s.socket.queued() < want {
+			if !s.queueFrame(turn.Rate) {
+				err := s.socket.sealAndFlush(want)
+				return s.socket.queued() > 0, err // sealing adds bytes
+			}
+		}
+		if err := s.socket.sealAndFlush(want); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// queueFrame moves the peer's next frame, if it has one, to the outbox.
+func (s *session) queueFrame(rate float64) bool {
+	if s.frame = s.peer.Next(clock.Now(), s.frame[:0], rate); len(s.frame) == 0 {
+		return false
+	}
+	outbox := s.socket.queue()
+	outbox.Write(binary.AppendUvarint(outbox.AvailableBuffer(), uint64(len(s.frame))))
+	outbox.Write(s.frame)
+	return true
+}

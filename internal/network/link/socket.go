@@ -1,0 +1,199 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// silence is how long a connection may bring nothing. Peers ping twice a second.
+// TCP would wait far longer, and stay quiet long after a cut had healed.
+const silence = 4 * time.Second
+
+var errSilent = fmt.Errorf("nothing heard for %v", silence)
+
+// socket is a TCP connection whose bytes, if it leaves the site, wait for the budget.
+// One goroutine may read while another writes. Its own Read and Write are
+// beneath TLS, so that records, handshakes and alerts are counted too.
+type socket struct {
+	ctx  context.Context
+	fail context.CancelCauseFunc // ends every read, write and wait
+
+	conn    *net.TCPConn
+	outbox  bytes.Buffer  // bytes waiting for a turn
+	lane    *lane         // nil inside a site
+	rest    time.Duration // before the next read
+	counted ownCounts
+	cipher  *cipher // nil without TLS
+}
+
+// ownCounts is what the process itself can count of a connection.
+type ownCounts struct{ written, writes, read, reads atomic.Uint64 }
+
+func newSocket(ctx context.Context) *socket {
+	s := new(socket)
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	return s
+}
+
+// meter puts the socket under the budget of the link to a site. It comes before
+// dial, or after attach.
+func (s *socket) meter(throttle *throttle, site string) (err error) {
+	if s.lane, err = throttle.open(site); err == nil && s.conn != nil {
+		s.lane.connect(0)
+		s.watch()
+	}
+	return err
+}
+
+// dial connects, and says its opening at once, which is paid for beforehand. The other
+// end's kernel has answered by then, and it cannot charge that to a site until it is told which.
+func (s *socket) dial(open func(context.Context, string) (net.Conn, error), address string, opening hello) error {
+	if err := opening.writeTo(&s.outbox); err != nil {
+		return err
+	}
+	if s.lane != nil {
+		if _, err := s.awaitTurn(idle); err != nil {
+			return err
+		}
+		s.lane.connect(s.outbox.Len())
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
+	defer cancel()
+	conn, err := open(ctx, address)
+	if err != nil {
+		return err
+	}
+	if err := s.attach(conn.(*net.TCPConn)); err != nil {
+		return err
+	}
+	if s.lane != nil {
+		s.watch()
+	}
+	return s.flush(s.outbox.Len())
+}
+
+func (s *socket) attach(conn *net.TCPConn) error {
+	s.conn = conn
+	context.AfterFunc(s.ctx, s.interrupt)
+	limitUnsent(conn)
+	// A socket that lingers goes on retransmitting when nobody is counting.
+	// Set now, this also holds if the process is killed.
+	return conn.SetLinger(0)
+}
+
+// watch has the connection's counters charged to its budget from now on.
+func (s *socket) watch() {
+	tuneForDistance(s.conn)
+	s.lane.watch(func() budget.Counters {
+		if counters, ok := kernelCounters(s.conn); ok {
+			return counters
+		}
+		return s.counted.estimate()
+	})
+}
+
+// interrupt ends reads and writes in progress. The descriptor stays open until
+// Close has read its counters for the last time.
+func (s *socket) interrupt() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
+
+// Close resets the connection. No read or write may be in progress.
+func (s *socket) Close() {
+	s.fail(nil)
+	if s.lane != nil {
+		s.lane.close()
+	}
+	if s.conn != nil {
+		_ = s.conn.Close() // nothing is left to deliver
+	}
+}
+
+// Read fails after a silence. It is no faster than the budget can acknowledge.
+func (s *socket) Read(p []byte) (int, error) {
+	if s.rest > 0 {
+		clock.Sleep(s.ctx, min(s.rest, silence))
+	}
+	// The context is checked second, in case this deadline has replaced that of interrupt.
+	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(silence)), context.Cause(s.ctx)); err != nil {
+		return 0, err
+	}
+	n, err := s.conn.Read(p)
+	s.counted.read.Add(uint64(n))
+	s.counted.reads.Add(1)
+	if s.lane != nil {
+		s.rest = s.lane.read(n)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errSilent
+	}
+	return n, err
+}
+
+// Write sends p, in as many turns as that takes. It is for handshakes, and gives up after a silence.
+func (s *socket) Write(p []byte) (int, error) {
+	defer time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) }).Stop()
+	s.outbox.Write(p)
+	for s.outbox.Len() > 0 {
+		turn, err := s.awaitTurn(idle)
+		if err != nil {
+			return 0, err
+		}
+		err = s.flush(turn.Bytes)
+		s.finishTurn()
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func idle() int { return 0 }
+
+// awaitTurn waits until the socket may write. Call finishTurn after the writing.
+func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
+	if s.lane == nil {
+		return budget.Turn{Bytes: batch, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
+	}
+	select {
+	case turn := <-s.lane.ask(weight()):
+		return turn, nil
+	case <-s.ctx.Done():
+		return budget.Turn{}, context.Cause(s.ctx)
+	}
+}
+
+func (s *socket) finishTurn() {
+	if s.lane != nil {
+		s.lane.finish()
+	}
+}
+
+// flush hands the kernel at most limit bytes from the outbox.
+func (s *socket) flush(limit int) error {
+	if s.outbox.Len() == 0 {
+		return nil
+	}
+	n, err := s.conn.Write(s.outbox.Next(limit))
+	s.counted.written.Add(uint64(n))
+	s.counted.writes.Add(1)
+	return err
+}
+
+// estimate stands in for the kernel's counters where there are none. It assumes
+// small segments, the longest headers, an acknowledgement for every segment
+// received, and that a fifth is sent twice. Heavier loss than that goes uncounted.
+func (c *ownCounts) estimate() budget.Counters {
+	const segment, header = 1200, 114
+	sent, read := c.written.Load()*6/5, c.read.Load()
+	segments := (sent+read)/segment + c.writes.Load() + c.reads.Load()
+	return budget.Counters{Sent: sent, Received: read, Segments: uint32(segments), Segment: segment, Header: header}
+}

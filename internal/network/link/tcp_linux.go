@@ -1,0 +1,76 @@
+package link
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+)
+
+// control runs f on the connection's descriptor, and reports whether both succeeded.
+func control(conn *net.TCPConn, f func(fd int) error) bool {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	var failure error
+	return raw.Control(func(fd uintptr) { failure = f(int(fd)) }) == nil && failure == nil
+}
+
+// limitUnsent keeps a slow receiver's rows in its feed, where they merge, and not in the kernel.
+func limitUnsent(conn *net.TCPConn) {
+	control(conn, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 8*batch)
+	})
+}
+
+// tuneForDistance sets what a link between sites needs, as far as the kernel allows.
+func tuneForDistance(conn *net.TCPConn) {
+	// Loss-based congestion control cannot fill a long link that loses a packet in a hundred.
+	control(conn, func(fd int) error {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+	// The kernel must stop retransmitting by itself if this process is paused.
+	control(conn, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((silence + time.Second).Milliseconds()))
+	})
+}
+
+// kernelCounters reads TCP_INFO. Some sandboxes answer it without counting anything.
+func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
+	var info *unix.TCPInfo
+	ok := control(conn, func(fd int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	})
+	if !ok || info.Segs_in == 0 {
+		return budget.Counters{}, false
+	}
+	inFlight := int64(info.Bytes_sent-info.Bytes_retrans) - int64(info.Bytes_acked) - int64(info.Sacked)*int64(info.Snd_mss)
+	return budget.Counters{
+		Sent:          info.Bytes_sent,
+		Received:      info.Bytes_received,
+		Segments:      info.Segs_out,
+		OutOfOrder:    info.Rcv_ooopack,
+		Unsent:        int(info.Notsent_bytes),
+		Unacked:       int(max(inFlight, 0)),
+		ReceiveWindow: int(info.Rcv_ssthresh),
+		Segment:       int(info.Snd_mss),
+		Header:        headerBytes(conn, info),
+	}, true
+}
+
+func headerBytes(conn *net.TCPConn, info *unix.TCPInfo) int {
+	const ethernet, ipv4, ipv6, tcp, timestamps = 14, 20, 40, 20, 12
+	const hasTimestamps = 1 // TCPI_OPT_TIMESTAMPS
+	header := ethernet + ipv4 + tcp
+	if conn.RemoteAddr().(*net.TCPAddr).IP.To4() == nil {
+		header += ipv6 - ipv4
+	}
+	if info.Options&hasTimestamps != 0 {
+		header += timestamps
+	}
+	return header
+}

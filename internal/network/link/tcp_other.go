@@ -1,0 +1,17 @@
+//go:build !linux
+
+package link
+
+import (
+	"net"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+)
+
+// Other systems keep their TCP defaults, and wire bytes are estimated.
+
+func limitUnsent(*net.TCPConn) {}
+
+func tuneForDistance(*net.TCPConn) {}
+
+func kernelCounters(*net.TCPConn) (budget.Counters, bool) { return budget.Counters{}, false }

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// throttle drives a budget.Gate with the real clock and real sockets.
+type throttle struct {
+	opened chan struct{} // there may be a lane
+
+	mu    sync.Mutex
+	gate  *budget.Gate
+	lanes map[*budget.Flow]*lane
+}
+
+// lane is one socket's place in the throttle.
+type lane struct {
+	throttle *throttle
+	flow     *budget.Flow
+	turns    chan budget.Turn       // holds the one turn that was asked for
+	counters func() budget.Counters // nil until connected; guarded by throttle.mu
+}
+
+func newThrottle() *throttle {
+	return &throttle{opened: make(chan struct{}, 1), gate: budget.NewGate(clock.Now()), lanes: map[*budget.Flow]*lane{}}
+}
+
+// with runs f under the lock. The clock is read there too, so the gate never sees it go back.
+func (t *throttle) with(f func(now time.Duration, gate *budget.Gate)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(clock.Now(), t.gate)
+}
+
+// run reads every socket's counters and deals turns, each budget.Step.
+// A node that never talks across sites pays nothing for it.
+func (t *throttle) run(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-t.opened:
+		every(ctx, budget.Step, func() { t.with(t.step) })
+	}
+}
+
+func (t *throttle) step(now time.Duration, _ *budget.Gate) {
+	for _, lane := range t.lanes {
+		lane.observe()
+	}
+	t.deal(now)
+}
+
+func (t *throttle) deal(now time.Duration) {
+	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) { t.lanes[flow].turns <- turn })
+}
+
+func (t *throttle) open(site string) (*lane, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	flow, err := t.gate.Open(site)
+	if err != nil {
+		return nil, err
+	}
+	t.lanes[flow] = &lane{throttle: t, flow: flow, turns: make(chan budget.Turn, 1)}
+	signal(t.opened)
+	return t.lanes[flow], nil
+}
+
+// observe reads the counters before the clock: bytes may be dated late, never early.
+func (l *lane) observe() {
+	if l.counters != nil {
+		counters := l.counters()
+		l.flow.Observe(clock.Now(), counters)
+	}
+}
+
+func (l *lane) connect(opening int) {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now, opening) })
+}
+
+func (l *lane) watch(counters func() budget.Counters) {
+	l.throttle.with(func(time.Duration, *budget.Gate) {
+		l.counters = counters
+		l.observe()
+	})
+}
+
+func (l *lane) ask(weight int) <-chan budget.Turn {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) {
+		l.flow.Ask(weight)
+		l.throttle.deal(now)
+	})
+	return l.turns
+}
+
+// finish does not deal. A busy lane asks again at once, and must be in line by
+// then to get its weight's worth. What an idle lane returns keeps until the next step.
+func (l *lane) finish() {
+	l.throttle.with(func(time.Duration, *budget.Gate) {
+		l.observe()
+		l.flow.Finish()
+	})
+}
+
+func (l *lane) read(bytes int) (wait time.Duration) {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) { wait = l.flow.Read(now, bytes) })
+	return wait
+}
+
+func (l *lane) close() {
+	l.throttle.with(func(time.Duration, *budget.Gate) {
+		l.observe()
+		l.flow.Close()
+		delete(l.throttle.lanes, l.flow)
+	})
+}

@@ -1,0 +1,63 @@
+package port
+
+import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+// anyone is the role of a caller without a certificate. Where it is listed, all roles may call.
+const anyone trust.Role = ""
+
+type roles = []trust.Role
+
+var (
+	members    = slices.Concat(trust.Nodes, trust.Clients)
+	origins    = roles{trust.Origin}
+	operators  = roles{trust.Operator}
+	watchers   = roles{trust.Monitor, trust.Operator}
+	readers    = roles{trust.Reader, trust.Trainer, trust.Operator}
+	publishers = roles{trust.Trainer, trust.Operator}
+	// An origin node passes publishes and reads on to their leaders.
+	forwarders = roles{trust.Trainer, trust.Operator, trust.Origin}
+)
+
+// access says who may call each gRPC method and each HTTP pattern. What it does
+// not list is refused, even without TLS. Feeds are for nodes: see package link.
+var access = map[string]roles{
+	"GET /livez":         {anyone},
+	"GET /readyz":        {anyone},
+	"GET /metrics":       watchers,
+	profiles:             operators,
+	"GET /raft/messages": origins,
+	"GET /raft/snapshot": origins,
+
+	"/freshet.v1.DirectoryService/Describe": members,
+
+	"/freshet.v1.LookupService/Lookup": readers,
+	"/freshet.v1.LookupService/Scan":   readers,
+
+	"/freshet.v1.PublishService/OpenWriter":     publishers,
+	"/freshet.v1.PublishService/Publish":        publishers,
+	"/freshet.v1.PublishService/Read":           forwarders,
+	"/freshet.v1.PublishService/PublishToGroup": forwarders,
+	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
+
+	"/freshet.v1.TableService/List":    publishers,
+	"/freshet.v1.TableService/Drop":    operators,
+	"/freshet.v1.TableService/Explain": watchers,
+
+	"/freshet.v1.OperatorService/Status":     watchers,
+	"/freshet.v1.OperatorService/Verify":     operators,
+	"/freshet.v1.MembershipService/Replace":  operators,
+	"/freshet.v1.MembershipService/Override": operators,
+
+	"/freshet.report.v1.ReportService/Report": origins,
+	"/freshet.report.v1.ReportService/Audit":  origins,
+
+	"/grpc.health.v1.Health/Check":                                   members,
+	"/grpc.health.v1.Health/List":                                    members,
+	"/grpc.health.v1.Health/Watch":                                   members,
+	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      members,
+	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": members,
+}

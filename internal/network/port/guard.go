@@ -1,0 +1,133 @@
+package port
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+// complainEvery spaces out log lines about refusals. The metric counts them all.
+const complainEvery = 10 * time.Second
+
+// Security is how a node tells who is calling.
+type Security struct {
+	// Credentials is nil without TLS. Then every caller may do everything,
+	// and so the node listens only on loopback, unless Insecure is set.
+	Credentials *trust.Credentials
+	Insecure    bool
+	// Log, if set, is told of refusals.
+	Log *slog.Logger
+}
+
+// guard holds callers to the table of access.
+type guard struct {
+	Security
+	refusals   prometheus.Counter
+	quietUntil atomic.Int64 // by clock.Now
+}
+
+func newGuard(security Security, metrics *prometheus.Registry) *guard {
+	g := &guard{Security: security, refusals: prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "freshet_refused_calls_total", Help: "Calls and handshakes refused for the caller's certificate, or its lack of one.",
+	})}
+	metrics.MustRegister(g.refusals)
+	if g.Credentials == nil {
+		return g
+	}
+	for i, certificate := range []string{"node", "authority"} {
+		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "freshet_certificate_expiry_timestamp_seconds", Help: "When a certificate in use ends.",
+			ConstLabels: prometheus.Labels{"certificate": certificate},
+		}, func() float64 {
+			own, authority := g.Credentials.Expiry()
+			return float64([]time.Time{own, authority}[i].Unix())
+		}))
+	}
+	return g
+}
+
+// check returns why a caller may not make a call, as a gRPC status, or nil.
+func (g *guard) check(caller trust.Identity, call string) error {
+	switch allowed, listed := access[call]; {
+	case !listed:
+		return status.Errorf(codes.Unimplemented, "this node's table of access has no %s: run the same release on both ends", call)
+	case g.Credentials == nil || slices.Contains(allowed, caller.Role) || slices.Contains(allowed, anyone):
+		return nil
+	case caller.Role == anyone:
+		return status.Errorf(codes.Unauthenticated, "this node uses TLS, and %s needs a certificate: give --tls a folder from `freshet certs`, for one of %v", call, allowed)
+	default:
+		return status.Errorf(codes.PermissionDenied, "the certificate for %s may not call %s: use that of one of %v", caller, call, allowed)
+	}
+}
+
+func (g *guard) refused(from string, reason error) {
+	g.refusals.Inc()
+	now, until := clock.Now(), g.quietUntil.Load()
+	if g.Log != nil && int64(now) >= until && g.quietUntil.CompareAndSwap(until, int64(now+complainEvery)) {
+		g.Log.Warn("refused a caller", "from", from, "reason", status.Convert(reason).Message())
+	}
+}
+
+// enter is asked before gRPC reads a request, so that a refused call takes up nothing.
+func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
+	from, _ := peer.FromContext(ctx)
+	if err := p.guard.check(from.AuthInfo.(caller).Identity, call.FullMethodName); err != nil {
+		p.guard.refused(from.Addr.String(), err)
+		return nil, err
+	}
+	if p.Enter != nil {
+		return p.Enter(ctx, call)
+	}
+	return ctx, nil
+}
+
+func (p *Port) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	var err error
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	switch _, pattern := p.HTTP.Handler(r); {
+	case pattern == "": // the mux answers that there is no such thing
+	case pattern == profiles && p.guard.Credentials == nil && !from.Addr().IsLoopback():
+		err = status.Error(codes.PermissionDenied, "without TLS, profiles are only for this machine: ask over loopback")
+	default:
+		err = p.guard.check(trust.Caller(r.TLS), pattern)
+	}
+	if err != nil {
+		p.guard.refused(r.RemoteAddr, err)
+		http.Error(w, status.Convert(err).Message(), http.StatusForbidden)
+		return
+	}
+	p.HTTP.ServeHTTP(w, r)
+}
+
+// caller is how gRPC carries an identity from a connection to its calls.
+type caller struct{ trust.Identity }
+
+func (caller) AuthType() string { return "tls" }
+
+// answered tells gRPC the outcome of the handshake that the port has made already.
+type answered struct {
+	credentials.TransportCredentials
+}
+
+func (answered) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if secured, ok := conn.(gathering); ok {
+		state := secured.ConnectionState()
+		return conn, caller{trust.Caller(&state)}, nil
+	}
+	return conn, caller{}, nil
+}

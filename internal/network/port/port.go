@@ -1,0 +1,144 @@
+// Package port gives a node one TCP port for everything it serves.
+//
+// A connection's first bytes say what it is: the HTTP/2 preface starts gRPC
+// (with health and reflection), [FeedByte] starts a feed, and anything else is
+// HTTP (/metrics, /readyz and /livez). Under TLS, the protocol that the handshake
+// settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
+//
+// Every call is held to one table of who may make it, in access.go.
+package port
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
+
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+// FeedByte opens every feed connection. No HTTP request or TLS record starts with it.
+const FeedByte = 0xF5
+
+// profiles is where Go's profiler answers.
+const profiles = "GET /debug/pprof/"
+
+// patience is how long a new connection may take to say what it wants.
+const patience = 10 * time.Second
+
+// Port is a node's listening socket. Register services and set Ready before Serve.
+type Port struct {
+	GRPC    *grpc.Server
+	HTTP    *http.ServeMux
+	Metrics *prometheus.Registry
+	// Feeds yields feed connections as *net.TCPConn, with no byte consumed.
+	Feeds net.Listener
+	// Ready returns why the node should get no requests, or nil. It answers
+	// /readyz and gRPC health checks, and is called from many goroutines.
+	Ready func() error
+	// Enter, if set, may refuse a gRPC call that its caller is allowed to make, before it is read.
+	Enter tap.ServerInHandle
+
+	guard           *guard
+	listener        *net.TCPListener
+	rpc, web, feeds *branch
+	health          *health.Server
+	publishing      sync.Mutex // so that an older state of health never replaces a newer
+}
+
+// Listen opens the port. Connections wait in the kernel until Serve is called.
+func Listen(address string, security Security, options ...grpc.ServerOption) (*Port, error) {
+	// Keep-alive probes and multipath options are bytes that no budget has allowed.
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose a free address of this machine with --listen", err)
+	}
+	if security.Credentials == nil && !security.Insecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return nil, errors.Join(listener.Close(), fmt.Errorf(
+			"without TLS, anyone who reaches %s could read and change the model: give --tls a folder from `freshet certs`, or add --insecure", address))
+	}
+	p := &Port{
+		HTTP:     http.NewServeMux(),
+		Metrics:  prometheus.NewRegistry(),
+		Ready:    func() error { return nil },
+		listener: listener.(*net.TCPListener),
+		rpc:      newBranch(listener.Addr()),
+		web:      newBranch(listener.Addr()),
+		feeds:    newBranch(listener.Addr()),
+		health:   health.NewServer(),
+	}
+	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
+	p.GRPC = grpc.NewServer(append(options, grpc.Creds(answered{insecure.NewCredentials()}), grpc.InTapHandle(p.enter))...)
+	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.HTTP.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
+	p.HTTP.HandleFunc("GET /readyz", p.serveReady)
+	p.HTTP.HandleFunc("GET /livez", serveLive)
+	p.HTTP.HandleFunc(profiles, serveProfile)
+	grpc_health_v1.RegisterHealthServer(p.GRPC, currentHealth{p.health, p})
+	reflection.Register(p.GRPC)
+	return p, nil
+}
+
+// Address returns the address that the port is bound to.
+func (p *Port) Address() string { return p.listener.Addr().String() }
+
+// Credentials returns the node's own, or nil without TLS.
+func (p *Port) Credentials() *trust.Credentials { return p.guard.Credentials }
+
+// Close releases a port that will not be served.
+func (p *Port) Close() error { return p.listener.Close() }
+
+// Serve answers until ctx ends, and then closes the port and its gRPC and HTTP
+// connections. It returns nil after such an end.
+func (p *Port) Serve(ctx context.Context) error {
+	web := &http.Server{Handler: http.HandlerFunc(p.serveHTTP), ReadHeaderTimeout: patience, IdleTimeout: time.Minute}
+	p.publishHealth()
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return unless(p.GRPC.Serve(p.rpc), grpc.ErrServerStopped) })
+	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
+	tasks.Go(func() error { return p.accept(ctx) })
+	tasks.Go(func() error {
+		<-ctx.Done()
+		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close())
+		p.GRPC.Stop()
+		return unless(closed, net.ErrClosed)
+	})
+	return tasks.Wait()
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	switch path.Base(r.URL.Path) {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	default:
+		pprof.Index(w, r)
+	}
+}
+
+func unless(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

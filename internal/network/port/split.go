@@ -1,0 +1,148 @@
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+// maxUndecided bounds the connections that have yet to reach their branch.
+const maxUndecided = 4096
+
+// accept hands each new connection to its branch, until the listener is closed.
+func (p *Port) accept(ctx context.Context) error {
+	var sorting sync.WaitGroup
+	defer sorting.Wait()
+	undecided := make(chan struct{}, maxUndecided)
+	for {
+		conn, err := p.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			time.Sleep(50 * time.Millisecond) // out of descriptors or memory, which passes
+			continue
+		}
+		undecided <- struct{}{}
+		sorting.Go(func() {
+			defer func() { <-undecided }()
+			if !p.handOver(ctx, conn) {
+				_ = conn.Close()
+			}
+		})
+	}
+}
+
+// handOver reports whether a branch took the connection.
+func (p *Port) handOver(ctx context.Context, conn *net.TCPConn) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	to, served, err := p.sort(ctx, conn)
+	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
+		return false
+	}
+	select {
+	case to.conns <- served:
+		return true
+	case <-to.closed:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// sort finds a connection's branch, and returns the connection as that branch should see it.
+func (p *Port) sort(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+	const handshakeRecord = 0x16
+	switch first, err := peek(conn); {
+	case err != nil:
+		return nil, nil, err
+	case first[0] == FeedByte:
+		return p.feeds, conn, nil
+	case first[0] == handshakeRecord && p.guard.Credentials != nil:
+		return p.secure(ctx, conn)
+	case string(first[:]) == "PRI":
+		return p.rpc, conn, nil
+	}
+	return p.web, conn, nil
+}
+
+// secure answers a TLS handshake.
+func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+	config := p.guard.Credentials.Config()
+	// A health probe has no certificate, and others without one should be told what they lack.
+	config.ClientAuth = tls.VerifyClientCertIfGiven
+	// Whoever can do with HTTP/1.1 gets it, which leaves HTTP/2 to gRPC.
+	config.NextProtos = []string{"http/1.1", "h2"}
+	below := &corked{Conn: conn}
+	secured := tls.Server(below, config)
+	if _, err := trust.Handshake(ctx, secured); err != nil {
+		if trust.Distrusted(err) {
+			p.guard.refused(conn.RemoteAddr().String(), err)
+		}
+		return nil, nil, err
+	}
+	if secured.ConnectionState().NegotiatedProtocol == "h2" {
+		return p.rpc, gathering{secured, below}, nil
+	}
+	return p.web, secured, nil
+}
+
+// peek waits for a connection's first bytes and leaves them in the kernel, so
+// that whoever serves it gets the bare socket.
+func peek(conn *net.TCPConn) (first [3]byte, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return first, err
+	}
+	var failure error
+	err = raw.Read(func(fd uintptr) (done bool) {
+		n, _, err := unix.Recvfrom(int(fd), first[:], unix.MSG_PEEK)
+		switch {
+		case errors.Is(err, unix.EAGAIN):
+			return false
+		case err != nil:
+			failure = err
+		case n == 0:
+			failure = io.EOF
+		}
+		return failure != nil || n == len(first)
+	})
+	return first, errors.Join(err, failure)
+}
+
+// branch is a net.Listener for one kind of connection.
+type branch struct {
+	address net.Addr
+	conns   chan net.Conn
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func newBranch(address net.Addr) *branch {
+	return &branch{address: address, conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (b *branch) Accept() (net.Conn, error) {
+	select {
+	case conn := <-b.conns:
+		return conn, nil
+	case <-b.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (b *branch) Close() error {
+	b.once.Do(func() { close(b.closed) })
+	return nil
+}
+
+func (b *branch) Addr() net.Addr { return b.address }

@@ -1,0 +1,216 @@
+// Package transport carries all Raft groups' messages and snapshots between origin nodes.
+//
+// A connection starts as an HTTP upgrade on the node's one port, and then flows one
+// way. A node keeps two to each other node, one for entries and one for all else,
+// so that a dense layer does not hold up heartbeats. A snapshot gets its own.
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+const (
+	protocol     = "freshet-raft/1"
+	messagesPath = "/raft/messages"
+	snapshotPath = "/raft/snapshot"
+	// snapshotSilence allows for a sender or a receiver that is waiting for its disk.
+	snapshotSilence = 10 * time.Second
+	bufferBytes     = 32 << 10
+)
+
+// Options says who a node is, and what to do with what arrives.
+type Options struct {
+	// Cluster must be the same on both ends.
+	Cluster, Name string
+	// Credentials, unless nil, must be matched by those of an origin node of the name that it claims.
+	Credentials *trust.Credentials
+	Receive     func(from string, message group.Message)
+	// Snapshot returns what streams a group's snapshot.
+	Snapshot func(ctx context.Context, group int) (func(io.Writer) error, error)
+	Log      *slog.Logger
+}
+
+// Transport is one node's connections. It is safe for concurrent use.
+type Transport struct {
+	options Options
+	ctx     context.Context
+	stop    context.CancelFunc
+	active  sync.WaitGroup
+
+	mu    sync.Mutex
+	peers map[string]*peer
+}
+
+type peer struct {
+	address     string
+	hangUp      context.CancelFunc
+	small, bulk *outbox
+}
+
+// New returns a transport that takes connections through mux, and has no peers yet.
+func New(options Options, mux *http.ServeMux) *Transport {
+	t := &Transport{options: options, peers: map[string]*peer{}}
+	t.ctx, t.stop = context.WithCancel(context.Background())
+	mux.HandleFunc("GET "+messagesPath, t.guard(t.serveMessages))
+	mux.HandleFunc("GET "+snapshotPath, t.guard(t.serveSnapshot))
+	return t
+}
+
+// Close ends all connections, and returns once no callback is running.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.stop()
+	t.mu.Unlock()
+	t.active.Wait()
+}
+
+// SetPeers gives the address of each origin node by its name.
+func (t *Transport) SetPeers(addresses map[string]string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, p := range t.peers {
+		if addresses[name] != p.address {
+			p.hangUp()
+			delete(t.peers, name)
+		}
+	}
+	for name, address := range addresses {
+		if name == t.options.Name || t.peers[name] != nil || t.ctx.Err() != nil {
+			continue
+		}
+		ctx, hangUp := context.WithCancel(t.ctx)
+		p := &peer{address: address, hangUp: hangUp, small: newOutbox(), bulk: newOutbox()}
+		t.peers[name] = p
+		t.active.Go(func() { t.keepSending(ctx, name, address, p.small) })
+		t.active.Go(func() { t.keepSending(ctx, name, address, p.bulk) })
+	}
+}
+
+func (t *Transport) peer(name string) *peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peers[name]
+}
+
+// Send queues a message. It drops it if the node is out of reach or far behind.
+func (t *Transport) Send(node string, message group.Message) {
+	if p := t.peer(node); p != nil && message.Bulky() {
+		p.bulk.put(message)
+	} else if p != nil {
+		p.small.put(message)
+	}
+}
+
+// Fetch opens a stream of another node's snapshot of a group.
+func (t *Transport) Fetch(node string, group int) (io.ReadCloser, error) {
+	p := t.peer(node)
+	if p == nil {
+		return nil, fmt.Errorf("%s is not in origin.nodes", node)
+	}
+	connection, reader, err := t.dial(t.ctx, node, p.address, snapshotPath, url.Values{"group": {strconv.Itoa(group)}}, snapshotSilence)
+	return struct {
+		io.Reader
+		io.Closer
+	}{reader, connection}, err
+}
+
+// refusal is why two nodes that reach each other will not talk.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, patience time.Duration) (net.Conn, io.Reader, error) {
+	// A short timeout, because after a cut a fresh SYN beats the kernel's next retry.
+	raw, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	secured, err := t.secure(ctx, raw, node, patience)
+	if err != nil {
+		return nil, nil, errors.Join(err, raw.Close())
+	}
+	connection := watch(ctx, secured, patience)
+	query.Set("cluster", t.options.Cluster)
+	query.Set("from", t.options.Name)
+	query.Set("to", node)
+	request := &http.Request{
+		Method: http.MethodGet, URL: &url.URL{Host: address, Path: path, RawQuery: query.Encode()},
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}},
+	}
+	reader := bufio.NewReaderSize(connection, bufferBytes)
+	if err = request.Write(connection); err == nil {
+		err = awaitUpgrade(reader, request)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, nil, err
+	}
+	return connection, reader, nil
+}
+
+// secure makes sure that the node at the other end is the one that was dialled.
+func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, patience time.Duration) (net.Conn, error) {
+	if t.options.Credentials == nil {
+		return raw, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	config := t.options.Credentials.Config()
+	config.ServerName = trust.Origin.ServerName()
+	secured := tls.Client(raw, config)
+	found, err := trust.Handshake(ctx, secured)
+	if err != nil && !trust.Distrusted(err) {
+		return nil, err
+	}
+	if err := cmp.Or(err, t.vouch(found, node)); err != nil {
+		return nil, refusal(err.Error())
+	}
+	return secured, nil
+}
+
+// vouch returns an error unless a certificate is that of an origin node of this site.
+func (t *Transport) vouch(holder trust.Identity, node string) error {
+	if t.options.Credentials == nil {
+		return nil
+	}
+	return holder.Covers(trust.Origin, t.options.Credentials.Site, node)
+}
+
+func awaitUpgrade(reader *bufio.Reader, request *http.Request) error {
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // the status will do without it
+		return refusal(response.Status + ": " + strings.TrimSpace(string(text)))
+	}
+	return nil
+}
+
+// watch closes a connection when ctx ends or it stalls.
+func watch(ctx context.Context, connection net.Conn, patience time.Duration) net.Conn {
+	socket := connection
+	if secured, ok := connection.(*tls.Conn); ok {
+		socket = secured.NetConn() // closing TLS would wait to say goodbye on a connection that is stuck
+	}
+	return impatient{connection, socket, patience, context.AfterFunc(ctx, func() { socket.Close() })}
+}

@@ -1,0 +1,205 @@
+// Package config reads the one file that describes a cluster: its tables,
+// nodes, links and budgets. docs/configuration.md explains each field.
+package config
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Config is a checked configuration with its defaults filled in.
+// It never changes once parsed: a reload makes a new one.
+type Config struct {
+	Cluster    string
+	Partitions int
+	Groups     int
+	Staleness  Staleness
+	Feeds      Feeds
+	Tables     []Table
+	Origin     Origin
+	Regions    []Region
+	// Links holds both directions of every link.
+	Links []Link
+}
+
+// Staleness is how far a host may fall behind.
+// Invariant: 0 < Target < Bound, or Bound is zero, which switches it off.
+type Staleness struct{ Target, Bound time.Duration }
+
+// Feeds says how rows are chosen and coded.
+type Feeds struct {
+	Policy     priority.Policy
+	Delta      bool  // code rows against the value that the receiver holds
+	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
+	AuditEvery time.Duration
+	NoRefill   bool // relays take no rows from hosts
+}
+
+// Table is a table of embedding rows or, with Dimension zero, of dense layers.
+type Table struct {
+	Name      string
+	Format    row.Format
+	Dimension int
+	Weight    float64
+	// Retired refuses publishes, and allows a drop. By itself it deletes nothing.
+	Retired bool
+}
+
+// ID returns the identity under which the table's rows are stored and sent.
+func (t Table) ID() row.Table { return row.NewTable(t.Name, t.Format, t.Dimension) }
+
+// Node is an origin node or a relay. Names and addresses are unique in a cluster.
+type Node struct{ Name, Address string }
+
+// Origin is the training site.
+type Origin struct {
+	Site   string
+	Egress Rate // limit on all that leaves the site; zero for none
+	Nodes  []Node
+}
+
+// Region is a serving site. Its hosts are not listed: they join by themselves.
+type Region struct {
+	Name   string
+	Relays []Node
+}
+
+// Link is one direction of the connection between two sites.
+type Link struct {
+	From, To string
+	Budget   Rate
+}
+
+// Fingerprint names what all nodes and data folders of a cluster must agree
+// on for ever. It is readable, so that a refusal can show both sides.
+func (c *Config) Fingerprint() string {
+	return fmt.Sprintf("%s (%d partitions in %d groups)", c.Cluster, c.Partitions, c.Groups)
+}
+
+// Shape returns what decides where a row lives.
+func (c *Config) Shape() partition.Shape {
+	return partition.Shape{Partitions: c.Partitions, Groups: c.Groups}
+}
+
+// Table returns the table of that name, or an error that lists the others.
+func (c *Config) Table(name string) (Table, error) {
+	return find(c.Tables, "table", name, func(t Table) string { return t.Name })
+}
+
+// Region returns the region of that name, or an error that lists the others.
+func (c *Config) Region(name string) (Region, error) {
+	return find(c.Regions, "region", name, func(r Region) string { return r.Name })
+}
+
+// OriginNode returns the origin node of that name, or an error that lists the others.
+func (c *Config) OriginNode(name string) (Node, error) {
+	return find(c.Origin.Nodes, "origin node", name, nodeName)
+}
+
+// Relay returns the relay of that name and its region, or an error that lists the others.
+func (c *Config) Relay(name string) (Node, Region, error) {
+	var all []Node
+	for _, region := range c.Regions {
+		if relay, err := find(region.Relays, "relay", name, nodeName); err == nil {
+			return relay, region, nil
+		}
+		all = append(all, region.Relays...)
+	}
+	return Node{}, Region{}, unknown(all, "relay", name, nodeName)
+}
+
+// RelaysOf returns the two relays of a region that hold p, the preferred one first.
+func (c *Config) RelaysOf(region Region, p partition.ID) [2]Node {
+	pair := p.Relays(c.Groups, len(region.Relays))
+	return [2]Node{region.Relays[pair[0]], region.Relays[pair[1]]}
+}
+
+// RegionNames lists the regions. The origin has a link to each.
+func (c *Config) RegionNames() []string {
+	return names(c.Regions, func(r Region) string { return r.Name })
+}
+
+// Budgets returns the bits a second that a site may send to each site it has a link to.
+func (c *Config) Budgets(from string) map[string]float64 {
+	budgets := map[string]float64{}
+	for _, link := range c.Links {
+		if link.From == from {
+			budgets[link.To] = float64(link.Budget)
+		}
+	}
+	return budgets
+}
+
+// Inherits names, for each relay of a region that has links to other regions, the
+// relay before it. That is the one whose partitions it takes over, and so whose budget it may need.
+func (c *Config) Inherits() map[string]string {
+	inherits := map[string]string{}
+	for _, region := range c.Regions {
+		if len(c.Budgets(region.Name)) > 1 {
+			for i, relay := range region.Relays {
+				inherits[region.Relays[(i+1)%len(region.Relays)].Name] = relay.Name
+			}
+		}
+	}
+	return inherits
+}
+
+// Topology returns what routes are worked out from.
+func (c *Config) Topology() route.Topology {
+	topology := route.Topology{
+		Partitions: c.Partitions, Groups: c.Groups, Target: c.Staleness.Target,
+		Origin: c.Origin.Site, Nodes: len(c.Origin.Nodes), Egress: float64(c.Origin.Egress),
+	}
+	for _, region := range c.Regions {
+		inbound := map[string]float64{}
+		for _, link := range c.Links {
+			if link.To == region.Name {
+				inbound[link.From] = float64(link.Budget)
+			}
+		}
+		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: len(region.Relays), Inbound: inbound})
+	}
+	return topology
+}
+
+// Weights returns how much each table's staleness counts.
+func (c *Config) Weights() map[row.Table]float64 {
+	weights := make(map[row.Table]float64, len(c.Tables))
+	for _, table := range c.Tables {
+		weights[table.ID()] = table.Weight
+	}
+	return weights
+}
+
+// Addresses lists where the nodes listen.
+func Addresses(nodes []Node) []string {
+	return names(nodes, func(n Node) string { return n.Address })
+}
+
+func nodeName(n Node) string { return n.Name }
+
+func find[T any](items []T, kind, name string, nameOf func(T) string) (T, error) {
+	if i := slices.IndexFunc(items, func(item T) bool { return nameOf(item) == name }); i >= 0 {
+		return items[i], nil
+	}
+	var none T
+	return none, unknown(items, kind, name, nameOf)
+}
+
+func unknown[T any](items []T, kind, name string, nameOf func(T) string) error {
+	return fmt.Errorf("the configuration has no %s %q: use %s, or add it", kind, name, oneOf(names(items, nameOf)))
+}
+
+func names[T any](items []T, nameOf func(T) string) []string {
+	all := make([]string, len(items))
+	for i, item := range items {
+		all[i] = nameOf(item)
+	}
+	return all
+}

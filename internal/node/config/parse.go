@@ -1,0 +1,191 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// MaxPartitions is the most partitions that a cluster may have.
+const MaxPartitions = 4096
+
+const (
+	defaultPartitions = 24
+	defaultGroups     = 6
+	defaultTarget     = 10 * time.Minute
+	defaultBound      = 15 * time.Minute
+	defaultAuditEvery = time.Hour
+)
+
+// Load reads and checks the file at path.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	config, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Parse checks a configuration. Its error names the line, the field and the fix.
+func Parse(text []byte) (*Config, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, err
+	}
+	var mistake error
+	root := field{line: 1, mistake: &mistake}
+	if len(document.Content) > 0 {
+		root = root.child("", document.Content[0])
+	}
+	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}}
+	config := p.config(root)
+	if mistake != nil {
+		return nil, mistake
+	}
+	return config, nil
+}
+
+// parser holds what must be unique across the sections of a file.
+type parser struct{ sites, nodes, addresses claims }
+
+func (p parser) config(f field) *Config {
+	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "origin", "regions", "links")
+	c := &Config{
+		Cluster:    required(top["cluster"], "ranking", parseName),
+		Partitions: optional(top["partitions"], defaultPartitions, between(1, MaxPartitions)),
+	}
+	c.Groups = optional(top["groups"], min(defaultGroups, c.Partitions), between(1, c.Partitions))
+	c.Staleness = parseStaleness(top["staleness"])
+	c.Feeds = parseFeeds(top["feeds"])
+	c.Tables = parseTables(top["tables"])
+	c.Origin = p.origin(top["origin"])
+	for _, region := range top["regions"].list(1, "for hosts to join") {
+		c.Regions = append(c.Regions, p.region(region))
+	}
+	c.Links = parseLinks(top["links"], c.Origin.Site, c.RegionNames())
+	return c
+}
+
+func parseStaleness(f field) Staleness {
+	fields := f.section("target", "bound")
+	s := Staleness{
+		Target: optional(fields["target"], defaultTarget, parseDuration),
+		Bound:  optional(fields["bound"], defaultBound, parseBound),
+	}
+	if s.Bound != 0 && s.Target >= s.Bound {
+		fields["target"].fail("%s is not below the bound of %s: lower the target, or raise staleness.bound", s.Target, s.Bound)
+	}
+	return s
+}
+
+func parseFeeds(f field) Feeds {
+	fields := f.section("policy", "coding", "memory", "audit_every", "refill")
+	return Feeds{
+		Policy:     optional(fields["policy"], priority.Priority, priority.ParsePolicy),
+		Delta:      optional(fields["coding"], true, either("delta", "raw")),
+		Memory:     optional(fields["memory"], 0, parseSize),
+		AuditEvery: optional(fields["audit_every"], defaultAuditEvery, parseDuration),
+		NoRefill:   optional(fields["refill"], false, either("off", "on")),
+	}
+}
+
+func parseTables(f field) []Table {
+	var tables []Table
+	taken := claims{}
+	for _, item := range f.list(1, "for the trainer to publish to") {
+		fields := item.section("name", "format", "dimension", "dense", "weight", "retired")
+		table := Table{
+			Name:    taken.add(fields["name"], required(fields["name"], "items", parseName)),
+			Format:  required(fields["format"], "fp16", row.ParseFormat),
+			Weight:  optional(fields["weight"], 1, parseWeight),
+			Retired: optional(fields["retired"], false, either("true", "false")),
+		}
+		if dense := optional(fields["dense"], false, either("true", "false")); !dense {
+			table.Dimension = required(fields["dimension"], "128", between(1, row.MaxDimension))
+		} else if fields["dimension"].present() {
+			fields["dimension"].fail("dense layers vary in length: remove either dimension or dense")
+		}
+		tables = append(tables, table)
+	}
+	return tables
+}
+
+func (p parser) origin(f field) Origin {
+	fields := f.section("site", "egress", "nodes")
+	return Origin{
+		Site:   p.sites.add(fields["site"], optional(fields["site"], "origin", parseName)),
+		Egress: optional(fields["egress"], 0, parseBudget),
+		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
+	}
+}
+
+func (p parser) region(f field) Region {
+	fields := f.section("name", "relays")
+	return Region{
+		Name:   p.sites.add(fields["name"], required(fields["name"], "europe", parseName)),
+		Relays: p.nodeList(fields["relays"].list(2, "so that the region is fed while one is down")),
+	}
+}
+
+func (p parser) nodeList(items []field) []Node {
+	var nodes []Node
+	for _, item := range items {
+		fields := item.section("name", "address")
+		nodes = append(nodes, Node{
+			Name:    p.nodes.add(fields["name"], required(fields["name"], "node-1", parseName)),
+			Address: p.addresses.add(fields["address"], required(fields["address"], "10.0.0.1:7400", parseAddress)),
+		})
+	}
+	return nodes
+}
+
+// parseLinks returns the listed links, and the reverse of each unless that is listed too.
+func parseLinks(f field, origin string, regions []string) []Link {
+	sites := append([]string{origin}, regions...)
+	parseSite := func(text string) (string, error) {
+		if !slices.Contains(sites, text) {
+			return "", fmt.Errorf("unknown site %q: use %s", text, oneOf(sites))
+		}
+		return text, nil
+	}
+	var links []Link
+	listed := claims{}
+	for _, item := range f.list(1, "from the origin to each region") {
+		fields := item.section("from", "to", "budget")
+		link := Link{
+			From:   required(fields["from"], origin, parseSite),
+			To:     required(fields["to"], sites[len(sites)-1], parseSite),
+			Budget: required(fields["budget"], "10Gbps", parseBudget),
+		}
+		if link.From == link.To {
+			fields["to"].fail("traffic inside a site has no budget: name another site, or remove the link")
+		}
+		listed.add(item, link.From+" to "+link.To)
+		links = append(links, link)
+	}
+	for _, link := range links {
+		if !linked(links, link.To, link.From) {
+			links = append(links, Link{From: link.To, To: link.From, Budget: link.Budget})
+		}
+	}
+	for _, region := range regions {
+		if !linked(links, origin, region) {
+			f.fail("region %q has no link to the origin: add {from: %s, to: %s, budget: 10Gbps}", region, origin, region)
+		}
+	}
+	return links
+}
+
+func linked(links []Link, from, to string) bool {
+	return slices.ContainsFunc(links, func(l Link) bool { return l.From == from && l.To == to })
+}

@@ -1,0 +1,25 @@
+package config
+
+import (
+	"math/rand/v2"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+)
+
+// Replica returns the options that origin nodes and relays have in common, for a new incarnation of one.
+func (c *Config) Replica(role replica.Role, site string, node Node) replica.Options {
+	return replica.Options{
+		Self: replica.Identity{
+			Cluster: c.Fingerprint(), Name: node.Name, Site: site, Address: node.Address,
+			Role: role, Incarnation: rand.Uint64(),
+		},
+		Partitions: c.Partitions,
+		Target:     c.Staleness.Target,
+		Bound:      c.Staleness.Bound,
+		Policy:     c.Feeds.Policy,
+		Delta:      c.Feeds.Delta,
+		FeedMemory: c.Feeds.Memory,
+		NoRefill:   c.Feeds.NoRefill,
+		Inherits:   c.Inherits(),
+	}
+}

@@ -1,0 +1,242 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+const (
+	// relaysFile remembers the region's relays, an address a line, so that a
+	// host can restart while the one on its command line is down.
+	relaysFile = "relays"
+	// askPatience is how long one relay may take to answer.
+	askPatience = time.Second
+	// askRest is the least time between two rounds of asking.
+	askRest = 200 * time.Millisecond
+	// followEvery is how often, on average, a host asks without a reason to.
+	followEvery = 30 * time.Second
+)
+
+// errWrongRelay says that a node answered, but is not a relay of the host's region.
+var errWrongRelay = errors.New("give --relay the address of a relay of the region, or correct --region")
+
+// directory is what a host knows of its cluster. Tables may be added while it
+// runs; all else is fixed when it joins.
+type directory struct {
+	region      string
+	credentials *trust.Credentials
+	folder      disk.FS
+	log         *slog.Logger
+	// relays is whom to ask, in order. Only join and then follow touch it.
+	relays []string
+
+	cluster atomic.Pointer[cluster]
+	// wanted has follow ask at once.
+	wanted chan struct{}
+
+	mu sync.Mutex
+	// asked is closed, and replaced, when the next round of asking has ended.
+	asked   chan struct{}
+	trouble error
+}
+
+type cluster struct {
+	description *freshetv1.DescribeResponse
+	tables      map[string]row.Table
+}
+
+func newDirectory(options Options, folder disk.FS) *directory {
+	d := &directory{
+		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, relays: strings.Split(options.Relay, ","),
+		wanted: make(chan struct{}, 1), asked: make(chan struct{}), trouble: errors.New("none has answered yet"),
+	}
+	// Without the file there is only one relay to ask, which is how every host begins.
+	_ = checkpoint.Read(folder, relaysFile, d.region, func(r io.Reader) error {
+		text, err := io.ReadAll(r)
+		d.addRelays(strings.Fields(string(text))...)
+		return err
+	})
+	return d
+}
+
+func (d *directory) addRelays(addresses ...string) {
+	for _, address := range addresses {
+		if !slices.Contains(d.relays, address) {
+			d.relays = append(d.relays, address)
+		}
+	}
+}
+
+// join asks until a relay answers. It returns nil, nil if ctx ends first.
+func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, error) {
+	for attempt := 0; ; attempt++ {
+		for i, address := range d.relays {
+			description, err := d.askRelay(ctx, address)
+			if err == nil {
+				d.setTrouble(nil)
+				d.adopt(description)
+				return description, nil
+			}
+			if i == 0 && errors.Is(err, errWrongRelay) {
+				return nil, err
+			}
+			if d.setTrouble(err); attempt == 0 {
+				d.log.Warn("a relay does not answer; trying on", "error", err)
+			}
+		}
+		if !clock.Sleep(ctx, askRest+rand.N(askRest)) {
+			return nil, nil
+		}
+	}
+}
+
+// follow learns of new tables until ctx ends. The caller owns the data folder.
+func (d *directory) follow(ctx context.Context) {
+	var relays []string
+	for _, relay := range d.cluster.Load().description.Relays {
+		relays = append(relays, relay.Address)
+	}
+	d.addRelays(relays...)
+	if err := checkpoint.Write(d.folder, relaysFile, d.region, func(w io.Writer) error {
+		_, err := io.WriteString(w, strings.Join(relays, "\n"))
+		return err
+	}); err != nil {
+		d.log.Warn("cannot remember the region's relays", "error", err)
+	}
+	for clock.Sleep(ctx, askRest) {
+		select {
+		case <-ctx.Done():
+		case <-d.wanted:
+		case <-time.After(followEvery/2 + rand.N(followEvery)):
+		}
+		d.mu.Lock()
+		asked := d.asked
+		d.asked = make(chan struct{})
+		d.mu.Unlock()
+		d.refresh(ctx)
+		close(asked)
+	}
+}
+
+// refresh takes the tables of the first relay that answers.
+func (d *directory) refresh(ctx context.Context) {
+	for i, address := range d.relays {
+		next, known := d.describe(), d.cluster.Load().description
+		told, err := d.askRelay(ctx, address)
+		if err != nil || told.Fingerprint != known.Fingerprint {
+			continue
+		}
+		d.relays[0], d.relays[i] = address, d.relays[0]
+		// A relay whose file is behind the others' must not take a table away.
+		next.Tables = append(slices.DeleteFunc(next.Tables, func(old *freshetv1.Table) bool {
+			return slices.ContainsFunc(told.Tables, func(t *freshetv1.Table) bool { return t.Name == old.Name })
+		}), told.Tables...)
+		d.adopt(next)
+		d.setTrouble(outdated(known, told))
+		return
+	}
+}
+
+// outdated says whether the cluster has changed in a way that takes a restart.
+func outdated(joined, told *freshetv1.DescribeResponse) error {
+	sameRelays := slices.EqualFunc(joined.Relays, told.Relays, func(a, b *freshetv1.Node) bool { return proto.Equal(a, b) })
+	if sameRelays && proto.Equal(joined.Bound, told.Bound) && proto.Equal(joined.Target, told.Target) {
+		return nil
+	}
+	return fmt.Errorf("relay %s has other relays or staleness limits than when this host joined: restart the host", told.Node)
+}
+
+func (d *directory) adopt(description *freshetv1.DescribeResponse) {
+	description.Hosts = nil
+	tables := make(map[string]row.Table, len(description.Tables))
+	for _, table := range description.Tables {
+		tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
+	}
+	d.cluster.Store(&cluster{description, tables})
+}
+
+// describe returns a copy of the cluster's description. The host must have joined.
+func (d *directory) describe() *freshetv1.DescribeResponse {
+	return proto.CloneOf(d.cluster.Load().description)
+}
+
+// table finds a table by name. Before it says that there is none, it asks a relay.
+func (d *directory) table(ctx context.Context, name string) (row.Table, bool) {
+	if table, ok := d.cluster.Load().tables[name]; ok {
+		return table, true
+	}
+	d.mu.Lock()
+	asked := d.asked
+	d.mu.Unlock()
+	select {
+	case d.wanted <- struct{}{}:
+	default:
+	}
+	select {
+	case <-asked:
+	case <-ctx.Done():
+	}
+	table, ok := d.cluster.Load().tables[name]
+	return table, ok
+}
+
+func (d *directory) setTrouble(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.trouble = err
+}
+
+// Trouble returns what an operator should put right, or nil.
+func (d *directory) Trouble() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.trouble
+}
+
+// waiting returns why the host has not joined yet.
+func (d *directory) waiting() error {
+	if err := d.Trouble(); err != nil {
+		return fmt.Errorf("waiting for a relay to describe the cluster: %w", err)
+	}
+	return errors.New("opening its data folder")
+}
+
+func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
+	connection, err := grpc.NewClient("passthrough:///"+address, d.credentials.DialOption(), trust.Expect(trust.Relay))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", address, err)
+	case told.Role != freshetv1.Role_ROLE_RELAY || told.Site != d.region:
+		role := strings.ToLower(strings.TrimPrefix(told.Role.String(), "ROLE_"))
+		return nil, fmt.Errorf("%s is %s %q of %q, not a relay of %q: %w", address, role, told.Node, told.Site, d.region, errWrongRelay)
+	case told.Partitions == 0 || told.Groups == 0 || len(told.Relays) == 0 || told.Target.AsDuration() <= 0:
+		return nil, fmt.Errorf("%s describes a cluster with no partitions, groups, relays or target", address)
+	}
+	return told, nil
+}

@@ -1,0 +1,278 @@
+// Package host is the process that holds one shard and answers lookups.
+//
+// A host has no configuration. It asks a relay for the shape of the cluster,
+// and takes rows from both relays of each of its partitions.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/regional"
+	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// garbageBytes may gather between collections.
+const garbageBytes = 8 << 20
+
+const (
+	// lameDuck is how long a stopping host says that it is not ready but still
+	// answers. It outlasts a report to the relays, a client's five seconds between
+	// asking them, and a reconnection: the copy to turn to may have only just started.
+	lameDuck = 8 * time.Second
+	// drainPatience is how long the calls in flight then have to finish.
+	drainPatience = 2 * time.Second
+)
+
+var errStopping = errors.New("stopping")
+
+// Options are a host's command line.
+type Options struct {
+	Region string
+	Shard  partition.Shard
+	// Relay is the address of any relay of the region, or several with commas between.
+	Relay        string
+	Data, Listen string
+	// Advertise is where clients reach the host, if not at Listen.
+	Advertise string
+	// Name must be unique in the cluster. It defaults to that in the certificate, or else the advertised address.
+	Name     string
+	Security port.Security
+	Log      *slog.Logger
+}
+
+type host struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+	freshetv1.UnimplementedLookupServiceServer
+	options       Options
+	name, address string
+	folder        disk.FS
+	port          *port.Port
+	gate          *admission.Gate
+	directory     *directory
+	metrics       metrics
+	chores        chore.Pacer
+	// shard is nil until a relay has described the cluster.
+	shard    atomic.Pointer[shard]
+	stopping atomic.Bool
+}
+
+// shard is the rows that a host holds.
+type shard struct {
+	*regional.Node
+	// copies is indexed by partition, and nil outside the shard.
+	copies  []*replica.Copy
+	holds   []partition.ID
+	batches sync.Pool
+}
+
+// Run runs a host until ctx ends, and returns nil after a clean stop.
+func Run(ctx context.Context, options Options) error {
+	for address := range strings.SplitSeq(options.Relay, ",") {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--relay: %w: give the HOST:PORT of any relay of the region", err)
+		}
+	}
+	folder, err := disk.OS(options.Data)
+	if err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
+	h := &host{options: options, folder: folder, gate: newGate()}
+	listener, err := port.Listen(options.Listen, options.Security, h.serverOptions()...)
+	if err != nil {
+		return err
+	}
+	h.port, h.metrics = listener, newMetrics(listener.Metrics, h.gate)
+	if h.address, err = advertised(options.Advertise, listener.Address()); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	h.name = cmp.Or(options.Name, h.address)
+	if own := options.Security.Credentials; own != nil {
+		h.name = cmp.Or(options.Name, own.Name, h.address)
+		// The cluster is whichever the certificate is for: no relay of another will answer.
+		if err := own.Covers(trust.Host, options.Region, h.name); err != nil {
+			return errors.Join(fmt.Errorf("--tls: %w", err), listener.Close())
+		}
+	}
+	h.directory = newDirectory(options, folder)
+	options.Log.Info("started", "region", options.Region, "shard", options.Shard.String(), "address", h.address)
+	return h.serve(ctx)
+}
+
+// advertised returns the address to give to clients.
+func advertised(chosen, bound string) (string, error) {
+	machine, number, err := net.SplitHostPort(cmp.Or(chosen, bound))
+	if err == nil && (machine == "" || net.ParseIP(machine).IsUnspecified()) {
+		machine, err = os.Hostname()
+	}
+	if err != nil {
+		return "", fmt.Errorf("--advertise: %w: give the HOST:PORT at which clients reach this host", err)
+	}
+	return net.JoinHostPort(machine, number), nil
+}
+
+// serve keeps feeds and lookups going until the host has drained.
+func (h *host) serve(stop context.Context) error {
+	h.port.Ready, h.port.Enter = h.ready, h.admit
+	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
+	freshetv1.RegisterLookupServiceServer(h.port.GRPC, h)
+
+	running, finish := context.WithCancel(context.WithoutCancel(stop))
+	defer finish()
+	tasks, running := errgroup.WithContext(running)
+	tasks.Go(func() error { return h.port.Serve(running) })
+	tasks.Go(func() error { return h.hold(running) })
+	tasks.Go(func() error { headroom.Limit(running, garbageBytes); return nil })
+	select {
+	case <-stop.Done():
+		h.drain()
+		finish()
+	case <-running.Done():
+	}
+	err := tasks.Wait()
+	if held := h.shard.Load(); held != nil {
+		err = errors.Join(err, held.Close())
+	}
+	return err
+}
+
+func (h *host) drain() {
+	wasReady := h.ready() == nil
+	h.stopping.Store(true)
+	h.options.Log.Info("draining")
+	if wasReady {
+		time.Sleep(lameDuck)
+	}
+	defer time.AfterFunc(drainPatience, h.port.GRPC.Stop).Stop()
+	h.port.GRPC.GracefulStop()
+}
+
+// hold joins the cluster and keeps the shard fresh until ctx ends.
+func (h *host) hold(ctx context.Context) error {
+	cluster, err := h.directory.join(ctx)
+	if cluster == nil {
+		return err
+	}
+	held, err := h.open(cluster)
+	if err != nil {
+		return err
+	}
+	h.shard.Store(held)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return held.Run(ctx) })
+	tasks.Go(func() error { h.directory.follow(ctx); return nil })
+	tasks.Go(func() error {
+		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.ready)
+		return nil
+	})
+	return tasks.Wait()
+}
+
+func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
+	partitions, groups := int(cluster.Partitions), int(cluster.Groups)
+	if h.options.Shard.Count > partitions {
+		return nil, fmt.Errorf("--shard: the cluster's %d partitions cannot make %d shards: use at most %[1]d", partitions, h.options.Shard.Count)
+	}
+	holds := h.options.Shard.Partitions(partitions)
+	node, err := regional.Open(regional.Options{
+		Replica: replica.Options{
+			Self: replica.Identity{
+				Cluster: cluster.Fingerprint, Name: h.name, Site: h.options.Region, Address: h.address,
+				Role: replica.Host, Incarnation: rand.Uint64(),
+			},
+			Partitions: partitions,
+			Target:     cluster.Target.AsDuration(),
+			Bound:      cluster.Bound.AsDuration(),
+			Relays: func(p partition.ID) []string {
+				pair := p.Relays(groups, len(cluster.Relays))
+				return []string{cluster.Relays[pair[0]].Name, cluster.Relays[pair[1]].Name}
+			},
+			Log: h.options.Log,
+		},
+		Holds:  holds,
+		Folder: h.folder,
+		// The name is left out: it often follows an address that a restart changes.
+		Owner: disk.Identity{
+			Cluster: cluster.Cluster, Role: "host", Node: fmt.Sprintf("%s, shard %s", h.options.Region, h.options.Shard),
+			Partitions: partitions, Groups: groups,
+		},
+		Port:   h.port,
+		Chores: &h.chores,
+	})
+	if err != nil {
+		return nil, err
+	}
+	node.Exchange.SetPeers(relaysOf(cluster, holds))
+	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds}
+	held.batches.New = func() any { return &batch{reader: node.Replica.NewReader()} }
+	for _, p := range holds {
+		held.copies[p] = node.Replica.Copy(p)
+	}
+	return held, nil
+}
+
+// relaysOf lists the relays that hold any of the partitions.
+func relaysOf(cluster *freshetv1.DescribeResponse, partitions []partition.ID) []link.Remote {
+	var relays []link.Remote
+	for _, p := range partitions {
+		for _, i := range p.Relays(int(cluster.Groups), len(cluster.Relays)) {
+			relay := link.Remote{Name: cluster.Relays[i].Name, Site: cluster.Site, Address: cluster.Relays[i].Address}
+			if !slices.Contains(relays, relay) {
+				relays = append(relays, relay)
+			}
+		}
+	}
+	return relays
+}
+
+// ready returns why the host should get no lookups, or nil.
+func (h *host) ready() error {
+	held := h.shard.Load()
+	switch {
+	case h.stopping.Load():
+		return errStopping
+	case held == nil:
+		return h.directory.waiting()
+	}
+	return held.Ready()
+}
+
+// Describe repeats what a relay said, with this host as the only one.
+func (h *host) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	if h.shard.Load() == nil {
+		return nil, h.refuse(h.directory.waiting())
+	}
+	self := &freshetv1.Host{
+		Name: h.name, Address: h.address, Ready: true,
+		ShardIndex: uint32(h.options.Shard.Index), ShardCount: uint32(h.options.Shard.Count),
+	}
+	if err := h.ready(); err != nil {
+		self.Ready, self.Reason = false, err.Error()
+	}
+	description := h.directory.describe()
+	description.Node, description.Role, description.Hosts = h.name, freshetv1.Role_ROLE_HOST, []*freshetv1.Host{self}
+	return description, nil
+}

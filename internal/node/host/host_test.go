@@ -1,0 +1,259 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+func (r *region) dial(address string) freshetv1.LookupServiceClient {
+	return freshetv1.NewLookupServiceClient(r.connect(address))
+}
+
+func (r *region) connect(address string) *grpc.ClientConn {
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.check(err)
+	r.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func (r *region) readyz(address string) int {
+	response, err := http.Get("http://" + address + "/readyz")
+	r.check(err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestLookupsAnswerInTheOrderAsked(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	values := model(20_000, 1) // more than a page for each partition
+	written := r.publish(items, values)
+	deleted := r.publish(items, map[uint64][]byte{5: nil})
+	delete(values, 5)
+	host, _ := r.startHost(r.hostOptions(whole))
+	r.await(r.holds(host, "items", values))
+
+	ids := []uint64{7, 1 << 60, 3, 7, 5, 19_999}
+	for _, before := range [][]uint64{nil, {1, 2, 3, 4, 6, 8}} { // nothing of one answer may show in the next
+		_, err := host.Lookup(t.Context(), "items", before)
+		r.check(err)
+		rows, err := host.Lookup(t.Context(), "items", ids)
+		r.check(err)
+		for i, id := range ids {
+			want, got := values[id], rows.Values[i*items.Width():][:items.Width()]
+			right := rows.Found[i] && rows.Versions[i] == written && bytes.Equal(got, want)
+			if want == nil {
+				right = !rows.Found[i] && bytes.Equal(got, make([]byte, len(got))) && (id != 5 || rows.Versions[i] >= deleted)
+			}
+			if !right {
+				t.Errorf("row %d: found %v at version %d: %x", id, rows.Found[i], rows.Versions[i], got)
+			}
+		}
+	}
+}
+
+func TestNoRowIsTornOrGoesBackWhileRowsChange(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	host, _ := r.startHost(r.hostOptions(whole))
+	first := r.publish(items, model(8, 0))
+	r.await(r.holds(host, "items", model(8, 0)))
+	r.run(func(ctx context.Context) error {
+		for salt := byte(1); ctx.Err() == nil; salt++ {
+			r.publish(items, model(8, salt))
+		}
+		return nil
+	})
+	ids, last := []uint64{0, 1, 2, 3, 4, 5, 6, 7}, make([]uint64, 8)
+	for changes := 0; changes < 30; {
+		rows, err := host.Lookup(t.Context(), "items", ids)
+		r.check(err)
+		for i, version := range rows.Versions {
+			if want := model(8, byte(version-first))[ids[i]]; version < last[i] || !bytes.Equal(rows.Value(i), want) {
+				t.Fatalf("row %d at version %d, after %d: %x", i, version, last[i], rows.Value(i))
+			}
+		}
+		if !slices.Equal(last, rows.Versions) {
+			last, changes = rows.Versions, changes+1
+		}
+	}
+}
+
+func TestLayersAreServedWholeUpToTheLimit(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	layers := map[uint64][]byte{1: bytes.Repeat([]byte{1, 2, 3, 4}, freshetv1.MaxLookupBytes/4/8), 2: {5, 6}, 3: {7, 8, 9, 10}}
+	r.publish(tower, layers)
+	host, _ := r.startHost(r.hostOptions(whole))
+	r.await(func() error { return host.Ready(t.Context()) })
+	r.await(r.holds(host, "tower", layers))
+	largest := slices.Repeat([]uint64{1}, 8)
+	for _, ids := range [][]uint64{largest, {3, 9, 2}} {
+		rows, err := host.Lookup(t.Context(), "tower", ids)
+		r.check(err)
+		for i, id := range ids {
+			if !bytes.Equal(rows.Value(i), layers[id]) {
+				t.Errorf("layer %d has %d bytes, or the wrong ones", id, len(rows.Value(i)))
+			}
+		}
+	}
+	if _, err := host.Lookup(t.Context(), "tower", append(largest, 2)); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("an oversized answer gave %v", err)
+	}
+}
+
+func TestBadRequestsSayWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(partition.Shard{Index: 1, Count: 2})
+	r.startHost(options)
+	service := r.dial(options.Listen)
+	lookup := func(table string, ids ...uint64) error {
+		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: table, Ids: ids})
+		return err
+	}
+	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: cursor{partition: 0}.token()})
+	for _, test := range []struct {
+		err  error
+		code codes.Code
+		text string
+	}{
+		{lookup("item", 1), codes.NotFound, `use one of ["items" "tower"]`},
+		{lookup("items", items.ID(0)), codes.FailedPrecondition, "in partition 0, outside shard 1/2"},
+		{lookup("items", make([]uint64, freshetv1.MaxLookupRows+1)...), codes.InvalidArgument, "at most 65536"},
+		{badToken, codes.InvalidArgument, "page_token"},
+	} {
+		if status.Code(test.err) != test.code || !strings.Contains(test.err.Error(), test.text) {
+			t.Errorf("got %v, want %v with %s", test.err, test.code, test.text)
+		}
+	}
+}
+
+func TestAHostLearnsOfANewTable(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(whole)
+	r.startHost(options)
+	text, err := os.ReadFile(r.configPath)
+	r.check(err)
+	r.check(os.WriteFile(r.configPath, append(text, "  - {name: users, format: fp32, dimension: 4}\n"...), 0o600))
+	service := r.dial(options.Listen)
+	r.await(func() error {
+		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: "users", Ids: []uint64{1}})
+		return err
+	})
+}
+
+func TestAHostRestartsWhileItsNamedRelayIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.publish(items, model(100, 1))
+	options := r.hostOptions(whole)
+	host, stop := r.startHost(options)
+	r.await(r.holds(host, "items", model(100, 1)))
+	if code := r.readyz(options.Listen); code != http.StatusOK {
+		t.Errorf("/readyz of a ready host is %d", code)
+	}
+	stop()
+	r.stopRelay[0]()
+	r.publish(items, model(100, 2))
+	host, _ = r.startHost(options)
+	r.await(r.holds(host, "items", model(100, 2)))
+}
+
+func TestAHostWithNoRelayRefuses(t *testing.T) {
+	t.Parallel()
+	r := &region{TB: t, relays: [2]string{"127.0.0.1:1"}}
+	options := r.hostOptions(whole)
+	r.run(func(ctx context.Context) error { return Run(ctx, options) })
+	r.await(func() error {
+		_, err := client.DialHost(t.Context(), options.Listen)
+		if refusal, ok := errors.AsType[*client.NotReadyError](err); !ok || !strings.Contains(refusal.Reason, options.Relay) {
+			return fmt.Errorf("want a refusal that names the relay, got %v", err)
+		}
+		return nil
+	})
+	if code := r.readyz(options.Listen); code != http.StatusServiceUnavailable {
+		t.Errorf("/readyz is %d", code)
+	}
+}
+
+func TestAHostRefusesToStartWrongly(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(partition.Shard{Index: 0, Count: 2})
+	_, stop := r.startHost(options)
+	options.Listen = "127.0.0.1:0"
+	if err := Run(t.Context(), options); !errors.Is(err, disk.ErrLocked) {
+		t.Errorf("a folder in use gave %v", err)
+	}
+	stop()
+	for want, change := range map[string]func(*Options){
+		`belongs to host "europe, shard 0/2"`: func(o *Options) { o.Shard.Index = 1 },
+		`not a relay of "asia"`:               func(o *Options) { o.Region = "asia" },
+		"--shard":                             func(o *Options) { o.Shard.Count = partitions + 1 },
+		"--relay":                             func(o *Options) { o.Relay = "nowhere" },
+		"--advertise":                         func(o *Options) { o.Advertise = "nowhere" },
+	} {
+		wrong := options
+		change(&wrong)
+		if err := Run(t.Context(), wrong); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func FuzzParseCursor(f *testing.F) {
+	f.Add(cursor{1, 2}.token())
+	f.Fuzz(func(t *testing.T, token []byte) {
+		at, err := parseCursor(token, []partition.ID{1, 2})
+		if err == nil && len(token) > 0 && !bytes.Equal(at.token(), token) {
+			t.Fatalf("%x was read as %+v", token, at)
+		}
+	})
+}
+
+func TestOneClientCannotPileUpCalls(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(whole)
+	r.startHost(options)
+	health := grpc_health_v1.NewHealthClient(r.connect(options.Listen))
+	call := func(ctx context.Context) error { // a watch stays open until its context ends
+		watch, err := health.Watch(ctx, &grpc_health_v1.HealthCheckRequest{})
+		if err == nil {
+			_, err = watch.Recv()
+		}
+		return err
+	}
+	open, release := context.WithCancel(t.Context())
+	for range callsPerConnection {
+		r.check(call(open))
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := call(brief); status.Code(err) != codes.DeadlineExceeded {
+		t.Errorf("a call over the limit got %v", err)
+	}
+	release()
+	r.check(call(t.Context()))
+}

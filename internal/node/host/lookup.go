@@ -1,0 +1,160 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Lookup answers a batch, whole or not at all.
+func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	start := clock.Now()
+	response, err := h.lookup(ctx, request)
+	if err == nil {
+		h.chores.LookedUp(start)
+	}
+	h.metrics.record(len(request.Ids), clock.Now()-start, err)
+	return response, err
+}
+
+func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	held, table, err := h.find(ctx, request.Table)
+	if err != nil {
+		return nil, err
+	}
+	if most := mostRows(table); len(request.Ids) > most {
+		return nil, status.Errorf(codes.InvalidArgument, "ids: %d are too many for one lookup in table %q: ask for at most %d at a time",
+			len(request.Ids), request.Table, most)
+	}
+	b := held.batches.Get().(*batch)
+	defer held.batches.Put(b)
+	if outside, ok := b.fill(held, table, request.Ids); !ok {
+		return nil, status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
+			outside, partition.Of(table.Key(outside), len(held.copies)), h.options.Shard, h.name)
+	}
+	response := &freshetv1.LookupResponse{
+		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: h.name,
+	}
+	if table.Dense() {
+		err = b.readLayers(ctx, table, response)
+	} else {
+		err = b.readRows(ctx, table, response)
+	}
+	if err != nil {
+		return nil, h.refuse(err)
+	}
+	return response, nil
+}
+
+// find returns the shard and the named table, or a gRPC error.
+func (h *host) find(ctx context.Context, name string) (*shard, row.Table, error) {
+	held := h.shard.Load()
+	if held == nil {
+		return nil, 0, h.refuse(h.directory.waiting())
+	}
+	table, ok := h.directory.table(ctx, name)
+	if !ok {
+		return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration",
+			name, slices.Sorted(maps.Keys(h.directory.cluster.Load().tables)))
+	}
+	return held, table, nil
+}
+
+// mostRows returns how many of a table's rows one answer may hold.
+func mostRows(table row.Table) int {
+	return min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/max(table.Width(), 1))
+}
+
+// refuse turns a reason not to answer into the API's typed error. A gRPC error stays as it is.
+func (h *host) refuse(reason error) error {
+	if _, ok := reason.(interface{ GRPCStatus() *status.Status }); ok {
+		return reason
+	}
+	detail := &freshetv1.NotReady{Host: h.name, Reason: reason.Error()}
+	if notReady, ok := errors.AsType[*replica.NotReady](reason); ok {
+		detail.Partition, detail.Age = uint32(notReady.Partition), durationpb.New(max(notReady.Age, 0))
+	}
+	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", h.name, reason).WithDetails(detail)
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "host %s is not ready: %v", h.name, reason)
+	}
+	return refusal.Err()
+}
+
+// batch is what one lookup works with. Batches are used again.
+type batch struct {
+	reader *replica.Reader
+	keys   []row.Key
+}
+
+// fill takes the keys of some ids, unless it meets one that is outside the shard.
+func (b *batch) fill(held *shard, table row.Table, ids []uint64) (outside uint64, ok bool) {
+	b.keys = b.keys[:0]
+	for _, id := range ids {
+		key := table.Key(id)
+		if held.copies[partition.Of(key, len(held.copies))] == nil {
+			return id, false
+		}
+		b.keys = append(b.keys, key)
+	}
+	return 0, true
+}
+
+func (b *batch) readRows(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
+	width := table.Width()
+	if response.Values, err = begin(ctx, len(b.keys), width*len(b.keys)); err != nil {
+		return err
+	}
+	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
+		into := response.Values[i*width:][:width]
+		clear(into[copy(into, r.Value):])
+	})
+}
+
+// readLayers copies after the locks are gone, since a layer is replaced and never written to.
+func (b *batch) readLayers(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
+	layers, size := make([][]byte, len(response.Versions)), 0
+	response.Lengths = make([]uint32, len(layers))
+	if err := b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
+		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
+		size += len(r.Value)
+	}); err != nil {
+		return err
+	}
+	if size > freshetv1.MaxLookupBytes {
+		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
+			size, freshetv1.MaxLookupBytes)
+	}
+	response.Values, err = join(ctx, layers)
+	return err
+}
+
+// join copies layers into an answer's buffer.
+func join(ctx context.Context, layers [][]byte) ([]byte, error) {
+	size := 0
+	for _, layer := range layers {
+		size += len(layer)
+	}
+	values, err := begin(ctx, len(layers), size)
+	if err != nil {
+		return nil, err
+	}
+	values = values[:0]
+	for _, layer := range layers {
+		values = append(values, layer...)
+	}
+	return values, nil
+}

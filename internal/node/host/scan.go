@@ -1,0 +1,89 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+const (
+	// pageBytes is the size of a page if the caller leaves it to the host.
+	// A page is read under one lock, which delays the partition's feeds.
+	pageBytes = 1 << 20
+	// tokenBytes is the size of a page token: a partition, then a key in it.
+	tokenBytes = 4 + 8
+)
+
+// cursor is where a scan goes on.
+type cursor struct {
+	partition partition.ID
+	key       row.Key
+}
+
+func (c cursor) token() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(c.partition)), uint64(c.key))
+}
+
+func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
+	if len(token) == 0 {
+		return cursor{partition: holds[0]}, nil
+	}
+	if len(token) != tokenBytes || !slices.Contains(holds, partition.ID(binary.BigEndian.Uint32(token))) {
+		return cursor{}, status.Error(codes.InvalidArgument, "page_token: not one of this shard's: pass the last next_page_token, or none to begin")
+	}
+	return cursor{partition.ID(binary.BigEndian.Uint32(token)), row.Key(binary.BigEndian.Uint64(token[4:]))}, nil
+}
+
+// Scan answers with one page of one partition.
+func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
+	held, table, err := h.find(ctx, request.Table)
+	if err != nil {
+		return nil, err
+	}
+	at, err := parseCursor(request.PageToken, held.holds)
+	if err != nil {
+		return nil, err
+	}
+	page := &freshetv1.ScanResponse{}
+	var layers [][]byte
+	limit := 1 // a single layer can fill an answer
+	if !table.Dense() {
+		limit = min(cmp.Or(int(request.PageSize), pageBytes/table.Width()), mostRows(table))
+		if page.Values, err = begin(ctx, limit, limit*table.Width()); err != nil {
+			return nil, err
+		}
+		page.Values = page.Values[:0]
+	}
+	next, more, err := held.copies[at.partition].Scan(clock.Now, table, at.key, limit, func(r row.Row) {
+		if r.Deleted() {
+			return
+		}
+		page.Ids, page.Versions = append(page.Ids, table.ID(r.Key)), append(page.Versions, uint64(r.Version))
+		if table.Dense() {
+			layers, page.Lengths = append(layers, r.Value), append(page.Lengths, uint32(len(r.Value)))
+		} else {
+			page.Values = append(page.Values, r.Value...)
+		}
+	})
+	if err == nil && layers != nil {
+		page.Values, err = join(ctx, layers)
+	}
+	switch {
+	case err != nil:
+		return nil, h.refuse(err)
+	case more:
+		page.NextPageToken = cursor{at.partition, next}.token()
+	case slices.Contains(held.holds, at.partition+1):
+		page.NextPageToken = cursor{partition: at.partition + 1}.token()
+	}
+	return page, nil
+}

@@ -1,0 +1,67 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+// lossyStream loses the first acknowledgement of a publish, after calling meanwhile.
+type lossyStream struct {
+	grpc.ClientStream
+	once      *sync.Once
+	meanwhile func()
+}
+
+func (s lossyStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if _, acknowledged := message.(*freshetv1.PublishToGroupResponse); acknowledged && err == nil {
+		s.once.Do(func() { s.meanwhile(); err = status.Error(codes.Unavailable, "the connection broke") })
+	}
+	return err
+}
+
+func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
+	publisher, address := startOrigin(t)
+	older, newer := items(1, 1), items(1, 1)
+	newer.Values[0] = 1
+	lossy := lossyStream{once: new(sync.Once), meanwhile: func() {
+		if _, err := publisher.Publish(t.Context(), newer); err != nil {
+			t.Error(err)
+		}
+	}}
+	intercept := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, d, c, method, options...)
+		return lossyStream{stream, lossy.once, lossy.meanwhile}, err
+	}
+	leaders := leader.NewFinder([]string{address}, func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStreamInterceptor(intercept))
+	})
+	defer leaders.Close()
+	rows := batch.Batch{Table: row.NewTable("items", row.FP16, 128), IDs: older.IDs, Values: older.Values}
+	request := &freshetv1.PublishToGroupRequest{Group: uint32(rows.Group(0, partition.Shape{Partitions: 24, Groups: 6})), Rows: rows.ToRows("items")}
+	if _, err := leaders.Publish(t.Context(), request); status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v, want the caller to be told that the outcome is unknown", err)
+	}
+
+	origin, err := client.DialOrigin(t.Context(), []string{address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer origin.Close()
+	if got, err := origin.Read(t.Context(), "items", newer.IDs); err != nil || got[0].Value[0] != 1 {
+		t.Errorf("a repeat of the older value overwrote the newer one (%v)", err)
+	}
+}

@@ -1,0 +1,148 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+const (
+	proposedBytes  = 128 << 20
+	heldBytes      = 512 << 20
+	forwardedBytes = 256 << 20
+	// readBytes is for the reads that this node answers, and again for those that it passes on.
+	readBytes = 256 << 20
+	// maxCalls is for each of the two publishing methods. A client has a stream for each group.
+	maxCalls = 4096
+	// requestOverhead keeps tiny requests from being free.
+	requestOverhead = 4 << 10
+	// A group that is busy is asked again every busyPause, for up to busyPatience.
+	busyPause    = 10 * time.Millisecond
+	busyPatience = time.Second
+)
+
+// intake bounds the memory of publishes and reads. Past proposedBytes a request waits, and
+// its stream is not read, which slows its trainer. Past heldBytes it is refused.
+//
+// Publishes that are passed on to leaders have limits of their own. Their parts
+// come back to this node, and would otherwise find the room taken by those that wait for them.
+type intake struct {
+	held, proposed, forwarded *semaphore.Weighted
+	read, readForwarded       *semaphore.Weighted
+	// calls is by method. Each call may be receiving a request that is not yet counted in bytes.
+	calls map[string]*semaphore.Weighted
+}
+
+func newIntake() *intake {
+	return &intake{
+		held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes), forwarded: semaphore.NewWeighted(forwardedBytes),
+		read: semaphore.NewWeighted(readBytes), readForwarded: semaphore.NewWeighted(readBytes),
+		calls: map[string]*semaphore.Weighted{
+			freshetv1.PublishService_Publish_FullMethodName:        semaphore.NewWeighted(maxCalls),
+			freshetv1.PublishService_PublishToGroup_FullMethodName: semaphore.NewWeighted(maxCalls),
+		},
+	}
+}
+
+// enter counts a call for as long as it lasts. gRPC asks before it reads any request.
+func (in *intake) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
+	calls := in.calls[call.FullMethodName]
+	if calls == nil {
+		return ctx, nil
+	}
+	if !calls.TryAcquire(1) {
+		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d publishing calls open: close some publishers, or try again later", maxCalls)
+	}
+	context.AfterFunc(ctx, func() { calls.Release(1) })
+	return ctx, nil
+}
+
+// hold counts a request against a limit until release is called.
+func hold(limit *semaphore.Weighted, bytes int) (release func(), err error) {
+	weight := int64(bytes + requestOverhead)
+	if !limit.TryAcquire(weight) {
+		return nil, fmt.Errorf("%w: the node has no room for more unanswered calls: send this one again later", group.ErrBusy)
+	}
+	return func() { limit.Release(weight) }, nil
+}
+
+// forward is hold for a publish that is about to be passed on.
+func (in *intake) forward(bytes int) (release func(), err error) { return hold(in.forwarded, bytes) }
+
+// reading is hold for the answer of a read, while it is gathered.
+func (in *intake) reading(local bool, bytes int) (release func(), err error) {
+	if local {
+		return hold(in.read, bytes)
+	}
+	return hold(in.readForwarded, bytes)
+}
+
+// admit is hold for an entry that is about to be proposed.
+func (in *intake) admit(ctx context.Context, bytes int) (release func(), err error) {
+	unhold, err := hold(in.held, bytes)
+	if err != nil {
+		return nil, err
+	}
+	weight := int64(bytes + requestOverhead)
+	if err := in.proposed.Acquire(ctx, weight); err != nil {
+		unhold()
+		return nil, err
+	}
+	return func() { in.proposed.Release(weight); unhold() }, nil
+}
+
+// propose puts an entry into a group that this node leads. Unless it fails, done is called once.
+func (o *origin) propose(ctx context.Context, number int, entry []byte, done func(version uint64, err error)) error {
+	release, err := o.intake.admit(ctx, len(entry))
+	if err != nil {
+		return err
+	}
+	for waited := time.Duration(0); ; waited += busyPause {
+		o.groups.do(func(node *group.Node, now time.Duration) {
+			err = node.Propose(now, number, entry, func(version uint64, err error) { release(); done(version, err) })
+		})
+		if !errors.Is(err, group.ErrBusy) || waited >= busyPatience || ctx.Err() != nil {
+			break
+		}
+		time.Sleep(busyPause)
+	}
+	if err != nil {
+		release()
+	}
+	return err
+}
+
+// asStatus gives an error the code that publish.proto promises for it.
+func asStatus(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	code := codes.Internal
+	switch {
+	case errors.Is(err, group.ErrNotLeader), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		code = codes.Unavailable
+	case errors.Is(err, group.ErrBusy):
+		code = codes.ResourceExhausted
+	case errors.Is(err, ledger.ErrFenced):
+		code = codes.FailedPrecondition
+	case errors.Is(err, ledger.ErrEarly):
+		code = codes.Aborted
+	case errors.Is(err, ledger.ErrLate):
+		code = codes.OutOfRange
+	case errors.Is(err, ledger.ErrReused):
+		code = codes.AlreadyExists
+	}
+	return status.Error(code, err.Error())
+}
+
+func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }

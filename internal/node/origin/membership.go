@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// Replace is part of the MembershipService.
+func (o *origin) Replace(_ context.Context, request *freshetv1.ReplaceRequest) (_ *freshetv1.ReplaceResponse, refusal error) {
+	if _, err := o.watcher.Current().OriginNode(request.Dead); err != nil && !o.seats(request.Dead) {
+		return nil, invalid(fmt.Errorf("dead: %w", err))
+	}
+	if request.Successor != "" {
+		if _, err := o.watcher.Current().OriginNode(request.Successor); err != nil {
+			return nil, invalid(fmt.Errorf("successor: %w", err))
+		}
+	}
+	response := &freshetv1.ReplaceResponse{}
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for _, s := range node.Status(now) {
+			switch err := node.Replace(now, s.Group, request.Dead, request.Successor); {
+			case errors.Is(err, group.ErrNotLeader):
+			case err == nil || errors.Is(err, group.ErrBusy):
+				response.Groups = append(response.Groups, &freshetv1.GroupReplacement{
+					Group: uint32(s.Group), Whole: err == nil && s.Voters == len(s.Members), Members: s.Members,
+				})
+			default:
+				refusal = status.Errorf(codes.FailedPrecondition, "group %d: %v", s.Group, err)
+			}
+		}
+	})
+	return response, refusal
+}
+
+// seats reports whether a node is a member of any group, which it can be after leaving the configuration.
+func (o *origin) seats(node string) bool {
+	return slices.ContainsFunc(o.groups.status(), func(s group.Status) bool { return slices.Contains(s.Members, node) })
+}
+
+// Override is part of the MembershipService.
+func (o *origin) Override(_ context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
+	if !request.AcceptDataLoss {
+		return nil, invalid(errors.New("accept_data_loss: an override can lose acknowledged rows: set it to go ahead"))
+	}
+	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for number := range uint32(o.shape.Groups) {
+			if len(request.Groups) > 0 && !slices.Contains(request.Groups, number) {
+				continue
+			}
+			if outcome := node.Override(now, int(number)); outcome != "" {
+				response.Outcomes[number] = outcome
+			}
+		}
+	})
+	return response, nil
+}

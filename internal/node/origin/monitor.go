@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// newMonitor registers the operator's calls and the gauges of health with the port.
+func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
+	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.watcher.Refusal}
+	monitor := status.NewOrigin(node,
+		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+	limits := o.watcher.Current().Staleness
+	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
+	return monitor
+}
+
+// reportGroups tells the monitor about the groups in which this node has a seat.
+func (o *origin) reportGroups() (groups []*report.Group) {
+	versions := make([]uint64, o.shape.Groups)
+	for _, held := range o.replica.Status(clock.Now()).Copies {
+		versions[held.Partition.Group(o.shape.Groups)] = uint64(held.Frontier)
+	}
+	for _, s := range o.groups.status() {
+		if !s.Seated && s.Waiting == "" {
+			continue
+		}
+		g := &report.Group{
+			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting,
+			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
+		}
+		if !s.Voting {
+			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")
+		}
+		groups = append(groups, g)
+	}
+	return groups
+}
+
+// siblings holds the monitor's connections to origin nodes, by address.
+type siblings struct {
+	dial        func(address string) (*grpc.ClientConn, error)
+	mu          sync.Mutex
+	connections map[string]*grpc.ClientConn
+}
+
+func (s *siblings) connect(node config.Node) (grpc.ClientConnInterface, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.connections[node.Address] == nil {
+		connection, err := s.dial(node.Address)
+		if err != nil {
+			return nil, err
+		}
+		s.connections[node.Address] = connection
+	}
+	return s.connections[node.Address], nil
+}
+
+func (s *siblings) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, connection := range s.connections {
+		connection.Close()
+	}
+}
+
+func (o *origin) dial(address string) (*grpc.ClientConn, error) {
+	// gRPC's own backoff would hide a restarted node for up to two minutes.
+	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
+	return grpc.NewClient("passthrough:///"+address,
+		o.credentials.DialOption(), trust.Expect(trust.Origin),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)))
+}

@@ -1,0 +1,232 @@
+// Package origin is the process that takes rows from trainers, makes them durable
+// in Raft groups, and feeds them to the regions.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/transport"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+const (
+	checkpointBytes = 64 << 20
+	// cacheBytes, for entries that a member has yet to be sent or to apply, are shared out among the groups.
+	cacheBytes     = 96 << 20
+	resignPatience = time.Second
+	// garbageBytes may gather between collections.
+	garbageBytes = 32 << 20
+)
+
+// Options are an origin node's command line.
+type Options struct {
+	ConfigPath, Name, Data string
+	// Listen is the address to bind, if not the one in the configuration.
+	Listen   string
+	Security port.Security
+	Log      *slog.Logger
+}
+
+type origin struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+	freshetv1.UnimplementedPublishServiceServer
+	freshetv1.UnimplementedMembershipServiceServer
+	freshetv1.UnimplementedTableServiceServer
+
+	self        replica.Identity
+	shape       partition.Shape
+	log         *slog.Logger
+	watcher     *config.Watcher
+	credentials *trust.Credentials
+	replica     *replica.Node
+	exchange    *link.Exchange
+	ledgers     []*ledger.Ledger
+	groups      groups
+	// leaders passes on the calls of clients that do not find leaders themselves.
+	leaders *leader.Finder
+	intake  *intake
+	metrics *metrics
+}
+
+// Run runs an origin node until ctx ends, and returns nil after a clean stop.
+// It returns an error as soon as its disk fails it.
+func Run(ctx context.Context, options Options) (err error) {
+	watcher, err := config.Watch(options.ConfigPath, options.Log)
+	if err != nil {
+		return err
+	}
+	cluster := watcher.Current()
+	self, err := cluster.OriginNode(options.Name)
+	if err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
+	credentials := options.Security.Credentials
+	if err := credentials.Allow(trust.Identity{Cluster: cluster.Cluster, Role: trust.Origin, Site: cluster.Origin.Site, Name: self.Name}); err != nil {
+		return err
+	}
+	folder, err := disk.OS(options.Data)
+	if err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
+	claim, err := disk.Claim(folder, disk.Identity{
+		Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
+	})
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	o := newOrigin(watcher, self, credentials, options.Log)
+	defer o.replica.Close()
+	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
+		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
+	if err != nil {
+		return err
+	}
+	listener.Enter = o.intake.enter
+	if err := o.openGroups(folder, listener); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	options.Log.Info("started", "address", listener.Address())
+	err = o.serve(ctx, listener)
+	return cmp.Or(err, o.groups.close())
+}
+
+func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Credentials, log *slog.Logger) *origin {
+	cluster := watcher.Current()
+	options := cluster.Replica(replica.Origin, cluster.Origin.Site, self)
+	options.Regions, options.Log = cluster.RegionNames(), log
+	o := &origin{
+		self: options.Self, shape: cluster.Shape(), replica: replica.New(options),
+		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
+	}
+	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
+	o.exchange.Credentials = credentials
+	o.metrics = newMetrics(o)
+	return o
+}
+
+func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
+	machines := make([]group.Machine, o.shape.Groups)
+	for number := range machines {
+		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
+		machines[number] = o.ledgers[number]
+	}
+	o.groups.Transport = transport.New(transport.Options{
+		Cluster: o.self.Cluster, Name: o.self.Name, Credentials: o.credentials,
+		Receive: o.groups.receive, Snapshot: o.groups.snapshot, Log: o.log,
+	}, listener.HTTP)
+	return o.groups.open(group.Options{
+		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log,
+		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		CheckpointBytes: checkpointBytes,
+		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
+		CacheBytes:      cacheBytes / int64(o.shape.Groups),
+	})
+}
+
+func (o *origin) serve(ctx context.Context, listener *port.Port) error {
+	o.apply(o.watcher.Current())
+	o.leaders = leader.NewFinder(config.Addresses(o.watcher.Current().Origin.Nodes), o.dial)
+	defer o.leaders.Close()
+	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, o)
+	freshetv1.RegisterPublishServiceServer(listener.GRPC, o)
+	freshetv1.RegisterMembershipServiceServer(listener.GRPC, o)
+	freshetv1.RegisterTableServiceServer(listener.GRPC, o)
+	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
+	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
+	defer others.close()
+	monitor := o.newMonitor(listener, others)
+	listener.Ready = o.ready
+
+	// The node outlives ctx by as long as it takes to pass on its groups.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	defer context.AfterFunc(ctx, func() { o.groups.resign(resignPatience); end() })()
+	tasks, life := errgroup.WithContext(life)
+	tasks.Go(func() error { return listener.Serve(life) })
+	tasks.Go(func() error { return o.exchange.Run(life, listener.Feeds) })
+	tasks.Go(func() error { return o.tick(life) })
+	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
+	tasks.Go(func() error { monitor.Run(life); return nil })
+	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })
+	return tasks.Wait()
+}
+
+// tick drives the groups, and lets the node spend the share of the budgets that its leases are worth.
+func (o *origin) tick(ctx context.Context) error {
+	ticker := time.NewTicker(group.TickEvery)
+	defer ticker.Stop()
+	for {
+		var leased []int
+		var until time.Duration
+		var err error
+		o.groups.do(func(node *group.Node, now time.Duration) {
+			node.Tick(now)
+			leased, until = node.Leases(now)
+			if slices.Contains(leased, 0) {
+				o.replica.Witness(now, until)
+			}
+			err = node.Err()
+		})
+		o.exchange.SetShare(link.Share{
+			Senders: len(o.watcher.Current().Origin.Nodes), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
+		})
+		if err != nil {
+			return fmt.Errorf("%w; nothing was acknowledged that is not on two disks: mend or free this one, and start the node again", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+// apply puts in force the parts of a configuration that may change.
+func (o *origin) apply(cluster *config.Config) {
+	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	o.replica.SetWeights(cluster.Weights())
+	var names []string
+	addresses := map[string]string{}
+	for _, node := range cluster.Origin.Nodes {
+		names, addresses[node.Name] = append(names, node.Name), node.Address
+	}
+	o.groups.SetPeers(addresses)
+	o.groups.do(func(node *group.Node, _ time.Duration) { node.SetNodes(names) })
+}
+
+func (o *origin) ready() error {
+	for _, s := range o.groups.status() {
+		if s.Waiting != "" {
+			return fmt.Errorf("group %d: %s", s.Group, s.Waiting)
+		}
+	}
+	return nil
+}
+
+// Describe tells clients the shape of the cluster.
+func (o *origin) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	return o.watcher.Current().Describe(o.self.Name), nil
+}

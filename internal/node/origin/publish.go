@@ -1,0 +1,142 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// streamDepth is how many requests of one stream may be unanswered.
+const streamDepth = 64
+
+type outcome struct {
+	version uint64
+	err     error
+}
+
+// PublishToGroup is part of the PublishService.
+func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupServer) error {
+	ctx := stream.Context()
+	unanswered := make(chan chan outcome, streamDepth)
+	go o.takeRequests(stream, unanswered)
+	for next := range unanswered {
+		var result outcome
+		select {
+		case result = <-next:
+		case <-ctx.Done():
+			return asStatus(ctx.Err())
+		}
+		if result.err != nil {
+			err := asStatus(result.err)
+			o.metrics.refused.WithLabelValues(status.Code(err).String()).Inc()
+			return err
+		}
+		if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: result.version}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeRequests proposes a stream's requests in order, and stops at the first that it cannot.
+func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServer, unanswered chan<- chan outcome) {
+	defer close(unanswered)
+	ctx := stream.Context()
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		result := make(chan outcome, 1)
+		select {
+		case unanswered <- result:
+		case <-ctx.Done():
+			return
+		}
+		if err == nil {
+			err = o.takeRequest(ctx, request, result)
+		}
+		if err != nil {
+			result <- outcome{err: err}
+			return
+		}
+	}
+}
+
+func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- outcome) error {
+	began := clock.Now()
+	entry, err := o.entry(request)
+	if err != nil {
+		return invalid(err)
+	}
+	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
+	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
+		if err == nil {
+			o.metrics.rows.Add(float64(rows))
+			o.metrics.latency.Observe((clock.Now() - began).Seconds())
+		}
+		result <- outcome{version, err}
+	})
+}
+
+func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error) {
+	if int(request.Group) >= o.shape.Groups {
+		return nil, fmt.Errorf("group: there is no group %d: use 0 to %d", request.Group, o.shape.Groups-1)
+	}
+	given := request.Stamp
+	stamp := ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
+	if request.Rows == nil {
+		return ledger.Open(time.Now(), stamp)
+	}
+	b, err := o.batch(request.Rows)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Publish(time.Now(), stamp, b, o.shape, int(request.Group))
+}
+
+func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
+	table, err := o.watcher.Current().Table(rows.GetTable())
+	if err != nil {
+		return batch.Batch{}, fmt.Errorf("table: %w", err)
+	}
+	if table.Retired {
+		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
+	}
+	return batch.FromRows(table.ID(), rows), nil
+}
+
+// WatchLeaders is part of the PublishService.
+func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
+	ticker := time.NewTicker(group.TickEvery)
+	defer ticker.Stop()
+	var told map[uint32]uint64
+	for repeatAt := clock.Now(); ; {
+		var terms map[uint32]uint64
+		o.groups.do(func(node *group.Node, _ time.Duration) { terms = node.Terms() })
+		if now := clock.Now(); now >= repeatAt || !maps.Equal(terms, told) {
+			told, repeatAt = terms, now+time.Second
+			origins := config.Addresses(o.watcher.Current().Origin.Nodes)
+			if err := stream.Send(&freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins}); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}

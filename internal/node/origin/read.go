@@ -1,0 +1,86 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// Read is part of the PublishService.
+func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*freshetv1.ReadResponse, error) {
+	table, err := o.watcher.Current().Table(request.Table)
+	if err != nil {
+		return nil, invalid(fmt.Errorf("table: %w", err))
+	}
+	id := table.ID()
+	most, bytes := 1, freshetv1.MaxLookupBytes
+	if !id.Dense() {
+		most, bytes = min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/id.Width()), len(request.Ids)*id.Width()
+	}
+	if len(request.Ids) > most {
+		return nil, invalid(fmt.Errorf("ids: got %d: read at most %d of this table at a time", len(request.Ids), most))
+	}
+	release, err := o.intake.reading(request.LocalOnly, bytes)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	var response *freshetv1.ReadResponse
+	if request.LocalOnly {
+		response, err = o.readLocally(ctx, id, request.Ids)
+	} else {
+		response, err = o.leaders.Read(ctx, o.shape, request.Table, id, request.Ids)
+	}
+	return response, asStatus(err)
+}
+
+func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
+	keys, places := make([][]row.Key, o.shape.Groups), make([][]int, o.shape.Groups)
+	for i, id := range ids {
+		key := table.Key(id)
+		number := partition.Of(key, o.shape.Partitions).Group(o.shape.Groups)
+		keys[number], places[number] = append(keys[number], key), append(places[number], i)
+	}
+	response := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
+	for number := range o.ledgers {
+		if len(keys[number]) == 0 {
+			continue
+		}
+		view, err := o.confirmedView(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if !view.Read(table, keys[number], func(i int, r row.Row) {
+			at := places[number][i]
+			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
+		}) {
+			return nil, group.ErrNotLeader
+		}
+	}
+	return response, nil
+}
+
+// confirmedView returns the rows of a group that this node leads, once they include all that was published before the call.
+func (o *origin) confirmedView(ctx context.Context, number int) (ledger.View, error) {
+	// The view is taken first, so that rows loaded or dropped after the barrier cannot pass for confirmed.
+	view := o.ledgers[number].View()
+	return view, o.groups.barrier(ctx, number)
+}
+
+// useConfirmed lends one partition's copy from a confirmedView.
+func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*replica.Copy)) error {
+	view, err := o.confirmedView(ctx, p.Group(o.shape.Groups))
+	if err == nil && !view.Use(p, use) {
+		return group.ErrNotLeader
+	}
+	return err
+}

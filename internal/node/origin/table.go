@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// A page is read under one lock, which the partition's publishes wait for.
+const pageBytes, pageRows = 1 << 20, 8 << 10
+
+// List is part of the TableService.
+func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
+	table, err := o.watcher.Current().Table(request.Table)
+	if err != nil {
+		return nil, invalid(fmt.Errorf("table: %w", err))
+	}
+	if int(request.Partition) >= o.shape.Partitions {
+		return nil, invalid(fmt.Errorf("partition: there is no partition %d: use 0 to %d", request.Partition, o.shape.Partitions-1))
+	}
+	id, limit, bytes := table.ID(), pageRows, pageBytes
+	switch {
+	case request.WithoutValues:
+	case id.Dense():
+		limit, bytes = 1, row.MaxDenseBytes
+	default:
+		limit = min(pageRows, pageBytes/id.Width())
+	}
+	release, err := o.intake.reading(true, bytes)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	defer release()
+	page := &freshetv1.ListResponse{}
+	if !request.WithoutValues {
+		page.Values = make([]byte, 0, limit*id.Width())
+	}
+	err = o.useConfirmed(ctx, partition.ID(request.Partition), func(held *replica.Copy) {
+		next, frontier := held.List(id, row.Key(request.From), limit, func(r row.Row) {
+			if r.Deleted() {
+				return
+			}
+			page.Ids, page.Versions = append(page.Ids, id.ID(r.Key)), append(page.Versions, uint64(r.Version))
+			if !request.WithoutValues {
+				page.Values = append(page.Values, r.Value...)
+			}
+		})
+		page.Next, page.AsOf = uint64(next), uint64(frontier)
+	})
+	return page, asStatus(err)
+}
+
+// Drop is part of the TableService.
+func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*freshetv1.DropResponse, error) {
+	table, err := o.watcher.Current().Table(request.Table)
+	switch {
+	case err != nil:
+		return nil, invalid(fmt.Errorf("table: %w", err))
+	case int(request.Group) >= o.shape.Groups:
+		return nil, invalid(fmt.Errorf("group: there is no group %d: use 0 to %d", request.Group, o.shape.Groups-1))
+	case !table.Retired:
+		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
+	}
+	entry, err := ledger.DropTable(time.Now(), table.ID())
+	done := make(chan outcome, 1)
+	if err == nil {
+		err = o.propose(ctx, int(request.Group), entry, func(version uint64, err error) { done <- outcome{version, err} })
+	}
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	select {
+	case result := <-done:
+		return &freshetv1.DropResponse{Version: result.version}, asStatus(result.err)
+	case <-ctx.Done():
+		return nil, asStatus(ctx.Err())
+	}
+}

@@ -1,0 +1,34 @@
+package regional
+
+import (
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// pacedCopy is a copy whose saving is a chore. A save holds no lock while it writes.
+type pacedCopy struct {
+	*replica.Copy
+	chores *chore.Pacer
+}
+
+func (c pacedCopy) Save(to io.Writer) (row.Version, error) {
+	return c.Copy.Save(&pacedWriter{to, c.chores, clock.Now()})
+}
+
+type pacedWriter struct {
+	to      io.Writer
+	chores  *chore.Pacer
+	resumed time.Duration
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.to.Write(p)
+	w.chores.Done(w.resumed)
+	w.resumed = clock.Now()
+	return n, err
+}

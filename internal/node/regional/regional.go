@@ -1,0 +1,149 @@
+// Package regional is what relays and hosts have in common: a replica that is
+// loaded from checkpoints, kept fresh by feeds, and saved as it goes.
+package regional
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// pollEvery is how often a node looks for a checkpoint to write, or a change of readiness to log.
+const pollEvery = 500 * time.Millisecond
+
+var errLoading = errors.New("loading its checkpoints")
+
+// Options describes a relay or host.
+type Options struct {
+	Replica replica.Options
+	// Holds lists the partitions to keep a copy of.
+	Holds  []partition.ID
+	Folder disk.FS
+	Owner  disk.Identity
+	Port   *port.Port
+	// Chores paces feeds and checkpoints. It is nil on a relay, which has no lookups to spare.
+	Chores *chore.Pacer
+}
+
+// Node is a relay or host, apart from its services and its choice of peers.
+type Node struct {
+	Replica  *replica.Node
+	Exchange *link.Exchange
+	Cache    *checkpoint.Cache
+
+	options Options
+	log     *slog.Logger
+	loaded  atomic.Bool
+}
+
+// Open claims the data folder. The node holds no rows until Run.
+func Open(options Options) (*Node, error) {
+	log := options.Replica.Log
+	cache, err := checkpoint.OpenCache(options.Folder, options.Owner, options.Replica.Target, log)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Replica: replica.New(options.Replica), Cache: cache, options: options, log: log}
+	for _, p := range options.Holds {
+		n.Replica.Hold(clock.Now(), p)
+	}
+	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
+	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
+	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
+	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
+	registerMetrics(options.Port.Metrics, cache)
+	return n, nil
+}
+
+// Close frees the rows and the data folder.
+func (n *Node) Close() error {
+	n.Replica.Close()
+	return n.Cache.Close()
+}
+
+// Monitor exports the node's health, and returns the node as its monitor sees it.
+// Trouble is the role's own, beside the disk's. Call it once, after the port's Ready is set.
+func (n *Node) Monitor(trouble func() error) status.Node {
+	node := status.Node{
+		Self: n.options.Replica.Self, Replica: n.Replica, Exchange: n.Exchange,
+		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble()) },
+	}
+	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Target, n.options.Replica.Bound, n.options.Port.Ready)...)
+	return node
+}
+
+// Ready returns why the node cannot vouch for all of its rows, or nil.
+func (n *Node) Ready() error {
+	if !n.loaded.Load() {
+		return errLoading
+	}
+	return n.Replica.Ready(clock.Now())
+}
+
+// Run loads the checkpoints, and only then connects, so that peers send no
+// more than the disk lacks. When ctx ends it disconnects and saves what has changed.
+func (n *Node) Run(ctx context.Context) error {
+	if n.load(ctx); ctx.Err() != nil {
+		return nil
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return n.Exchange.Run(ctx, n.options.Port.Feeds) })
+	tasks.Go(func() error { n.keepSaved(ctx); return nil })
+	tasks.Go(func() error { n.logReadiness(ctx); return nil })
+	err := tasks.Wait()
+	n.Cache.SaveAll()
+	return err
+}
+
+func (n *Node) load(ctx context.Context) {
+	start := clock.Now()
+	var loads errgroup.Group
+	loads.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range n.options.Holds {
+		loads.Go(func() error {
+			if ctx.Err() == nil {
+				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
+			}
+			return ctx.Err()
+		})
+	}
+	if loads.Wait() == nil {
+		n.loaded.Store(true)
+		n.log.Info("loaded the disk", "partitions", len(n.options.Holds), "took", clock.Now()-start)
+	}
+}
+
+func (n *Node) keepSaved(ctx context.Context) {
+	for ctx.Err() == nil {
+		if !n.Cache.SaveNext(clock.Now()) {
+			clock.Sleep(ctx, pollEvery)
+		}
+	}
+}
+
+func (n *Node) logReadiness(ctx context.Context) {
+	for wasReady := false; clock.Sleep(ctx, pollEvery); {
+		err := n.Ready()
+		if err == nil && !wasReady {
+			n.log.Info("ready")
+		} else if err != nil && wasReady {
+			n.log.Warn("no longer ready", "reason", err)
+		}
+		wasReady = err == nil
+	}
+}

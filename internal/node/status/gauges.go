@@ -1,0 +1,50 @@
+package status
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// These gauges are there for deploy/prometheus/alerts.yaml. Each rests on what
+// the node itself knows, so a region that is cut off can still raise its own alarm.
+
+func gaugeOf(name, help string, labels prometheus.Labels, read func() float64) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshet_" + name, Help: help, ConstLabels: labels}, read)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// Gauges returns what a node of any role shows of its health.
+func (n Node) Gauges(target, bound time.Duration, ready func() error) []prometheus.Collector {
+	return []prometheus.Collector{
+		gaugeOf("ready", "1 if the node is ready. If not, /readyz says why.", nil, func() float64 { return oneIf(ready() == nil) }),
+		gaugeOf("trouble", "1 if the node cannot write its disk, or follow its configuration.", nil, func() float64 { return oneIf(n.Trouble() != nil) }),
+		gaugeOf("staleness_target_seconds", "Rows are scheduled to arrive within this.", nil, target.Seconds),
+		gaugeOf("staleness_bound_seconds", "Hosts refuse rather than serve older rows; 0 if they never do.", nil, bound.Seconds),
+	}
+}
+
+// Gauges returns, for each region, how many of its relays the origin node hears.
+func (o *Origin) Gauges() (gauges []prometheus.Collector) {
+	for _, region := range o.options.Config().Regions {
+		gauges = append(gauges, gaugeOf("relays_heard", "The region's relays whose reports reach this node.",
+			prometheus.Labels{"region": region.Name}, func() float64 {
+				current, _ := o.relays.reports(clock.Now())
+				return float64(len(relaysAmong(current, region)))
+			}))
+	}
+	return gauges
+}
+
+// Gauge returns the count of the relay's partitions whose rows cannot be looked up.
+func (r *Relay) Gauge() prometheus.Collector {
+	return gaugeOf("partitions_unserved", "Partitions of this relay that no ready host holds.", nil, func() float64 { return float64(r.unserved.Load()) })
+}

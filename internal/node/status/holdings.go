@@ -1,0 +1,71 @@
+package status
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// holdings is what a region has of each partition. Hosts take rows from both
+// relays of a partition, so the better of the two counts.
+type holdings []holding
+
+type holding struct {
+	age    int32
+	rows   uint64
+	served bool
+}
+
+func newHoldings(partitions int) holdings {
+	all := make(holdings, partitions)
+	for p := range all {
+		all[p].age = unknownAge
+	}
+	return all
+}
+
+// add takes a report, whose ages have since grown by older.
+func (all holdings) add(relay *report.Relay, older int32) {
+	for i := range min(len(relay.Partitions), len(relay.Ages), len(relay.Rows), len(relay.Served)) {
+		if int(relay.Partitions[i]) >= len(all) {
+			continue
+		}
+		h := &all[relay.Partitions[i]]
+		if age := relay.Ages[i] + older; relay.Ages[i] >= 0 && (h.age == unknownAge || age < h.age) {
+			h.age = age
+		}
+		h.rows = max(h.rows, relay.Rows[i])
+		h.served = h.served || relay.Served[i]
+	}
+}
+
+// age returns the age of the oldest frontier, or nil if one has no proof.
+func (all holdings) age() *durationpb.Duration {
+	var oldest int32
+	for _, h := range all {
+		if h.age == unknownAge {
+			return nil
+		}
+		oldest = max(oldest, h.age)
+	}
+	return durationpb.New(time.Duration(oldest) * ageUnit)
+}
+
+func (all holdings) rows() (rows uint64) {
+	for _, h := range all {
+		rows += h.rows
+	}
+	return rows
+}
+
+// unserved counts the partitions that no ready host holds.
+func (all holdings) unserved() (count int) {
+	for _, h := range all {
+		if !h.served {
+			count++
+		}
+	}
+	return count
+}

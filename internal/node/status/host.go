@@ -1,0 +1,45 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// ReportHost keeps a host's relays told of its state until ctx ends.
+// Ready returns why the host refuses lookups, or nil.
+func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready func() error) {
+	audits := auditLog{}
+	node.watch(ctx, func(now time.Duration, state replica.Status) {
+		refusal := ready()
+		said := &report.Host{
+			ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count),
+			Refusal: textOf(refusal), Cause: causeOf(refusal),
+			Trouble: node.trouble(), Audits: audits.observe(now, state.Copies),
+		}
+		for _, peer := range state.Peers {
+			if said.CountedBy == "" || peer.Name < said.CountedBy {
+				said.CountedBy = peer.Name
+			}
+		}
+		node.send(said)
+	})
+}
+
+func causeOf(refusal error) freshetv1.UnreadyCause {
+	held, _ := errors.AsType[*replica.NotReady](refusal)
+	switch {
+	case refusal == nil:
+		return freshetv1.UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
+	case held != nil && held.Reason == replica.Stale:
+		return freshetv1.UnreadyCause_UNREADY_CAUSE_STALE
+	case held != nil && held.Reason == replica.Restoring:
+		return freshetv1.UnreadyCause_UNREADY_CAUSE_CATCHING_UP
+	}
+	return freshetv1.UnreadyCause_UNREADY_CAUSE_IN_TRANSITION
+}

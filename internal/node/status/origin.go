@@ -1,0 +1,100 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// gatherPatience is how long an origin node may take to answer before it counts as down.
+const gatherPatience = 2 * time.Second
+
+// Origin is an origin node's monitor. It serves the operator's calls for the whole cluster.
+type Origin struct {
+	freshetv1.UnimplementedOperatorServiceServer
+	report.UnimplementedReportServiceServer
+	node    Node
+	options OriginOptions
+	sender  atomic.Pointer[report.Sender]
+	started time.Duration
+	relays  hearing
+}
+
+// OriginOptions is what only an origin node can tell its monitor.
+type OriginOptions struct {
+	Config func() *config.Config
+	// Groups describes the node's part in each of its Raft groups.
+	Groups func() []*report.Group
+	// Audit compares the members of the groups that the node leads, and then what they feed.
+	Audit func()
+	// Connect returns a lasting connection to an origin node, which may be this one.
+	Connect func(config.Node) (grpc.ClientConnInterface, error)
+}
+
+// NewOrigin returns a monitor whose services are registered with server.
+func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *Origin {
+	o := &Origin{node: node, options: options, started: clock.Now()}
+	o.sender.Store(&report.Sender{Name: node.Self.Name})
+	freshetv1.RegisterOperatorServiceServer(server, o)
+	report.RegisterReportServiceServer(server, o)
+	return o
+}
+
+// Run watches the node's links until ctx ends.
+func (o *Origin) Run(ctx context.Context) {
+	links := linkTrends{}
+	o.node.watch(ctx, func(now time.Duration, state replica.Status) {
+		o.sender.Store(o.node.observeSender(now, state, links))
+		o.relays.hear(now, state.Peers)
+	})
+}
+
+// Report tells another origin node what this one knows.
+func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportResponse, error) {
+	now := clock.Now()
+	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
+	o.relays.hear(now, o.node.Replica.Status(now).Peers)
+	response.Relays, response.SilentRelays = o.relays.reports(now)
+	return response, nil
+}
+
+// Status is part of the OperatorService.
+func (o *Origin) Status(ctx context.Context, _ *freshetv1.StatusRequest) (*freshetv1.StatusResponse, error) {
+	return merge(o.options.Config(), o.gather(ctx)), nil
+}
+
+// gather returns the reports of the origin nodes that are up.
+func (o *Origin) gather(ctx context.Context) []*report.ReportResponse {
+	return askAll(ctx, o.options, report.ReportServiceClient.Report, &report.ReportRequest{})
+}
+
+// askAll makes a call on every origin node, and returns the answers that come in time.
+func askAll[Request, Response any](
+	ctx context.Context, options OriginOptions,
+	call func(report.ReportServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) []*Response {
+	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+	defer cancel()
+	nodes := options.Config().Origin.Nodes
+	answers := make([]*Response, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			if connection, err := options.Connect(node); err == nil {
+				answers[i], _ = call(report.NewReportServiceClient(connection), ctx, request) // silence is the news
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(answer *Response) bool { return answer == nil })
+}

@@ -1,0 +1,72 @@
+package status
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// Relay is a relay's monitor. It hears from hosts, and reports to the origin.
+type Relay struct {
+	node       Node
+	partitions int
+	links      linkTrends
+	audits     auditLog
+	unserved   atomic.Int64
+
+	mu    sync.Mutex // guards hosts
+	hosts roster
+}
+
+// NewRelay returns a monitor for a relay in a cluster of that many partitions.
+func NewRelay(node Node, partitions int) *Relay {
+	return &Relay{node: node, partitions: partitions, links: linkTrends{}, audits: auditLog{}, hosts: roster{}}
+}
+
+// Run reports until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
+		said := r.observe(now, state)
+		said.Sender = r.node.observeSender(now, state, r.links)
+		r.node.send(said)
+	})
+}
+
+// Hosts lists the hosts that the relay feeds. It may be called while Run runs.
+func (r *Relay) Hosts() []*freshetv1.Host {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hosts.list(clock.Now())
+}
+
+func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, peer := range state.Peers {
+		if said := (&report.Host{}); receive(peer, replica.Host, said) {
+			r.hosts.hear(now-peer.ReportAge, peer.Name, peer.Address, said)
+		}
+	}
+	r.hosts.forgetLost(now)
+
+	said := &report.Relay{Audits: r.audits.observe(now, state.Copies), Hosts: r.hosts.count(now, r.node.Self.Name)}
+	served := r.hosts.served(now, r.partitions)
+	var unserved int64
+	for _, held := range state.Copies {
+		said.Partitions = append(said.Partitions, uint32(held.Partition))
+		said.Ages = append(said.Ages, inAgeUnits(held.Age))
+		said.Rows = append(said.Rows, uint64(held.Rows))
+		said.Served = append(said.Served, served[held.Partition])
+		if !served[held.Partition] {
+			unserved++
+		}
+	}
+	r.unserved.Store(unserved)
+	return said
+}

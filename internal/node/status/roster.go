@@ -1,0 +1,141 @@
+package status
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// rememberLost is how long a host that has gone counts as missing. Hosts are
+// listed nowhere, so after that it is taken to have been retired.
+const rememberLost = 10 * time.Minute
+
+// roster is a relay's hosts, by name.
+type roster map[string]*member
+
+type member struct {
+	address string
+	report  *report.Host
+	heard   time.Duration
+}
+
+func (m *member) lost(now time.Duration) bool { return now-m.heard > staleReport }
+
+// hear takes a host's report, unless its shard makes no sense.
+func (r roster) hear(at time.Duration, name, address string, said *report.Host) {
+	// A host writes its first report before it has a relay. It must not drop out of the count for that.
+	if old := r[name]; old != nil && said.CountedBy == "" {
+		said.CountedBy = old.report.CountedBy
+	}
+	if said.ShardIndex < said.ShardCount {
+		r[name] = &member{address: address, report: said, heard: at}
+	}
+}
+
+func (r roster) forgetLost(now time.Duration) {
+	maps.DeleteFunc(r, func(_ string, m *member) bool { return now-m.heard > rememberLost })
+}
+
+// list returns the hosts that are reporting, for clients to find.
+func (r roster) list(now time.Duration) (hosts []*freshetv1.Host) {
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		if m := r[name]; !m.lost(now) {
+			hosts = append(hosts, &freshetv1.Host{
+				Name: name, Address: m.address, ShardIndex: m.report.ShardIndex, ShardCount: m.report.ShardCount,
+				Ready: m.report.Refusal == "", Reason: m.report.Refusal,
+			})
+		}
+	}
+	return hosts
+}
+
+// count sums up the hosts that have chosen this relay to count them.
+func (r roster) count(now time.Duration, relay string) *report.HostCounts {
+	counts := newHostCounts()
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		m := r[name]
+		if m.report.CountedBy != relay {
+			continue
+		}
+		one := func(why string) *report.Trouble { return &report.Trouble{Count: 1, Example: abridge(name + why)} }
+		if m.lost(now) {
+			addTrouble(counts.Lost, one(""))
+			continue
+		}
+		if m.report.Refusal == "" {
+			counts.Ready++
+		} else {
+			addTrouble(ofCause(counts, m.report.Cause), one(": "+m.report.Refusal))
+		}
+		if m.report.Trouble != "" {
+			addTrouble(counts.Troubled, one(": "+m.report.Trouble))
+		}
+		addAudits(counts.Audits, m.report.Audits, now-m.heard)
+	}
+	return counts
+}
+
+// served tells for each partition whether some ready host holds it.
+func (r roster) served(now time.Duration, partitions int) []bool {
+	shards := map[partition.Shard]bool{}
+	for _, m := range r {
+		if !m.lost(now) && m.report.Refusal == "" {
+			shards[partition.Shard{Index: int(m.report.ShardIndex), Count: int(m.report.ShardCount)}] = true
+		}
+	}
+	served := make([]bool, partitions)
+	for shard := range shards {
+		for _, p := range shard.Partitions(partitions) {
+			served[p] = true
+		}
+	}
+	return served
+}
+
+func newHostCounts() *report.HostCounts {
+	return &report.HostCounts{Lost: &report.Trouble{}, Troubled: &report.Trouble{}, Audits: &report.Audits{}}
+}
+
+// ofCause finds or adds the entry for a cause. Unknown causes share one, so that no host can make the report grow.
+func ofCause(counts *report.HostCounts, cause freshetv1.UnreadyCause) *report.Trouble {
+	if _, known := freshetv1.UnreadyCause_name[int32(cause)]; !known {
+		cause = freshetv1.UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
+	}
+	for _, entry := range counts.NotReady {
+		if entry.Cause == cause {
+			return entry
+		}
+	}
+	entry := &report.Trouble{Cause: cause}
+	counts.NotReady = append(counts.NotReady, entry)
+	return entry
+}
+
+// notReady sums over the causes.
+func notReady(counts *report.HostCounts) *report.Trouble {
+	sum := &report.Trouble{}
+	for _, entry := range counts.GetNotReady() {
+		addTrouble(sum, entry)
+	}
+	return sum
+}
+
+func addHostCounts(sum, more *report.HostCounts) {
+	sum.Ready += more.GetReady()
+	for _, some := range more.GetNotReady() {
+		addTrouble(ofCause(sum, some.Cause), some)
+	}
+	addTrouble(sum.Lost, more.GetLost())
+	addTrouble(sum.Troubled, more.GetTroubled())
+}
+
+func addTrouble(sum, more *report.Trouble) {
+	if sum.Count == 0 {
+		sum.Example = more.GetExample()
+	}
+	sum.Count += more.GetCount()
+}

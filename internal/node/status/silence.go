@@ -1,0 +1,118 @@
+package status
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// rememberSilent is how long an origin node keeps the last report of a relay that has gone.
+const rememberSilent = 7 * 24 * time.Hour
+
+// hearing is what an origin node last heard from each relay. It is safe for concurrent use.
+type hearing struct {
+	mu     sync.Mutex
+	relays map[string]heard // by name
+}
+
+type heard struct {
+	report []byte
+	// Reports arrived without a break from first to last.
+	first, last time.Duration
+	connected   bool
+}
+
+func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	next := map[string]heard{}
+	for name, old := range h.relays {
+		if old.connected = false; now-old.last < rememberSilent {
+			next[name] = old
+		}
+	}
+	for _, peer := range peers {
+		if peer.Role != replica.Relay || peer.Report == nil || peer.ReportAge > staleReport {
+			continue
+		}
+		latest := heard{report: peer.Report, first: now - peer.ReportAge, last: now - peer.ReportAge, connected: true}
+		if old := h.relays[peer.Name]; old.connected {
+			latest.first = min(old.first, latest.last)
+		}
+		next[peer.Name] = latest
+	}
+	h.relays = next
+}
+
+// reports returns the last report of each relay, by whether more are arriving.
+func (h *hearing) reports(now time.Duration) (current, silent []*report.Relay) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, relay := range h.relays {
+		said := &report.Relay{}
+		if proto.Unmarshal(relay.report, said) != nil || said.Sender.GetName() != name {
+			continue
+		}
+		said.HeardAgo, said.HeardFor = inAgeUnits(max(0, now-relay.last)), inAgeUnits(relay.last-relay.first)
+		if relay.connected {
+			current = append(current, said)
+		} else {
+			silent = append(silent, said)
+		}
+	}
+	return current, silent
+}
+
+// relaysAmong picks the reports that come from a region.
+func relaysAmong(reports []*report.Relay, region config.Region) []*report.Relay {
+	return slices.DeleteFunc(slices.Clone(reports), func(said *report.Relay) bool {
+		return !slices.ContainsFunc(region.Relays, func(node config.Node) bool { return node.Name == said.Sender.GetName() })
+	})
+}
+
+// cutOffFrom lists the regions that an origin node does not hear, though another does.
+// Relays dial each origin node apart, so both ends get some time after a start.
+func (m *merger) cutOffFrom(origin *report.ReportResponse) (regions []string) {
+	settled := inAgeUnits(staleReport)
+	if origin.GetUptime() < settled {
+		return nil
+	}
+	var steady []*report.Relay
+	for _, other := range m.origins {
+		for _, said := range other.Relays {
+			if said.HeardFor >= settled {
+				steady = append(steady, said)
+			}
+		}
+	}
+	for _, region := range m.cluster.Regions {
+		if len(relaysAmong(origin.Relays, region)) == 0 && len(relaysAmong(steady, region)) > 0 {
+			regions = append(regions, region.Name)
+		}
+	}
+	return regions
+}
+
+// silence ages a region's last reports by the time since they came. It returns nil if there are none.
+func (m *merger) silence(region config.Region) *freshetv1.Silence {
+	held := newHoldings(m.cluster.Partitions)
+	var ago []int32
+	for _, node := range region.Relays {
+		if last := m.silent[node.Name]; last != nil {
+			held.add(last, last.HeardAgo)
+			ago = append(ago, last.HeardAgo)
+		}
+	}
+	if ago == nil {
+		return nil
+	}
+	return &freshetv1.Silence{Duration: durationpb.New(time.Duration(slices.Min(ago)) * ageUnit), WorstAge: held.age()}
+}

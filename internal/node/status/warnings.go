@@ -1,0 +1,132 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// problem is a kind of warning. Its code is stable, and listed in docs/api.md.
+type problem struct {
+	code     string
+	severity freshetv1.Severity
+}
+
+const (
+	warning  = freshetv1.Severity_SEVERITY_WARNING
+	critical = freshetv1.Severity_SEVERITY_CRITICAL
+)
+
+var (
+	originDown     = problem{"origin_down", warning}
+	originCutOff   = problem{"origin_cut_off", warning}
+	memberWaiting  = problem{"member_waiting", warning}
+	memberOutvoted = problem{"member_outvoted", warning}
+	membersDiffer  = problem{"members_differ", critical}
+	noLeader       = problem{"no_leader", critical}
+	nodeTrouble    = problem{"node_trouble", warning}
+	budgetsDiffer  = problem{"budgets_differ", warning}
+	relaySilent    = problem{"relay_silent", warning}
+	regionSilent   = problem{"region_silent", critical}
+	ageUnknown     = problem{"age_unknown", critical}
+	targetMissed   = problem{"target_missed", warning}
+	boundNear      = problem{"bound_near", critical}
+	boundPassed    = problem{"bound_passed", critical}
+	hostsNotReady  = problem{"hosts_not_ready", warning}
+	hostsLost      = problem{"hosts_lost", warning}
+	rowsUnserved   = problem{"rows_unserved", critical}
+)
+
+func (m *merger) warn(p problem, subject, format string, arguments ...any) {
+	m.status.Warnings = append(m.status.Warnings,
+		&freshetv1.Warning{Code: p.code, Severity: p.severity, Subject: subject, Text: fmt.Sprintf(format, arguments...)})
+}
+
+func sortWarnings(warnings []*freshetv1.Warning) {
+	slices.SortStableFunc(warnings, func(a, b *freshetv1.Warning) int { return cmp.Compare(b.Severity, a.Severity) })
+}
+
+func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
+	subject := fmt.Sprintf("group %d", group.Group)
+	switch {
+	case group.Leader == "":
+		m.warn(noLeader, subject, "%s", strings.Join(append([]string{"has no leader, so its rows cannot be published"}, waiting...), "; "))
+	case len(waiting) > 0:
+		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
+	}
+}
+
+func (m *merger) warnOfDivergence(node string, member *report.Group) {
+	switch {
+	case member.Disputed:
+		m.warn(membersDiffer, node, "in group %d, %s", member.Group, member.Divergence)
+	case member.Divergence != "":
+		m.warn(memberOutvoted, node, "in group %d, %s", member.Group, member.Divergence)
+	}
+}
+
+func (m *merger) warnOfRelays(region *freshetv1.RegionStatus, silent []string) {
+	if region.RelaysUp > 0 {
+		for _, name := range silent {
+			m.warn(relaySilent, name, "is not reporting: start it, or check its link to the origin")
+		}
+		return
+	}
+	text := "no relay is reporting: start them, or check the link"
+	switch bound, age := m.cluster.Staleness.Bound, region.Silence.GetWorstAge().AsDuration(); {
+	case bound == 0:
+	case age == 0:
+		text += fmt.Sprintf(". Without new rows its hosts refuse lookups within %s: be ready to move its traffic", roughly(bound))
+	case age < bound:
+		text += fmt.Sprintf(". Its hosts could begin to refuse lookups in %s: be ready to move its traffic", roughly(bound-age))
+	default:
+		text += ". Unless rows reach it by another link, its hosts are refusing lookups: move its traffic"
+	}
+	m.warn(regionSilent, region.Name, "%s", text)
+}
+
+// warnOfAge warns as soon as the target is missed, and gravely from halfway to the bound.
+func (m *merger) warnOfAge(region *freshetv1.RegionStatus) {
+	age, target, bound := region.FrontierAge.AsDuration(), m.cluster.Staleness.Target, m.cluster.Staleness.Bound
+	advice := "Raise the budget, or publish less"
+	if remaining := region.CatchUp.GetRemaining(); remaining != nil {
+		advice = fmt.Sprintf("It is catching up, with about %s to go", Age(remaining))
+	} else if region.BacklogRows == 0 {
+		advice = "No rows are waiting for the link: check the origin and the relays"
+	}
+	switch {
+	case region.FrontierAge == nil && bound > 0:
+		m.warn(ageUnknown, region.Name, "cannot yet prove how fresh all of its rows are. %s", advice)
+	case age <= target:
+	case bound > 0 && age > bound:
+		m.warn(boundPassed, region.Name, "is %s behind, past the bound of %s, so hosts refuse lookups. %s", roughly(age), roughly(bound), advice)
+	case bound > 0 && age > (target+bound)/2:
+		m.warn(boundNear, region.Name, "is %s behind, and hosts could begin to refuse lookups in %s. %s", roughly(age), roughly(bound-age), advice)
+	default:
+		m.warn(targetMissed, region.Name, "is %s behind, over the target of %s. %s", roughly(age), roughly(target), advice)
+	}
+}
+
+func (m *merger) warnOfHosts(region *freshetv1.RegionStatus, unserved int, hosts *report.HostCounts) {
+	notReady, lost, troubled := notReady(hosts), hosts.Lost, hosts.Troubled
+	if unserved > 0 {
+		text := "lookups of their rows fail"
+		if region.Hosts == 0 {
+			text = "start a host for each shard"
+		}
+		m.warn(rowsUnserved, region.Name, "no ready host holds %d of the %d partitions: %s", unserved, m.cluster.Partitions, text)
+	}
+	if notReady.Count > 0 {
+		m.warn(hostsNotReady, region.Name, "%d of %d hosts not ready, such as %s", notReady.Count, region.Hosts, notReady.Example)
+	}
+	if troubled.Count > 0 {
+		m.warn(nodeTrouble, region.Name, "%d of %d hosts in trouble, such as %s", troubled.Count, region.Hosts, troubled.Example)
+	}
+	if lost.Count > 0 {
+		m.warn(hostsLost, region.Name, "%d of %d hosts gone in the last %s, such as %s", lost.Count, region.Hosts, roughly(rememberLost), lost.Example)
+	}
+}

@@ -1,0 +1,83 @@
+package group
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+// proposal waits for the entry at its index. A leader never overwrites its own
+// log and proposals end with its reign, so that entry is the one proposed.
+type proposal struct {
+	index uint64
+	done  func(uint64, error)
+}
+
+func (m *member) propose(now time.Duration, entry []byte, done func(uint64, error)) error {
+	if m.roster.voters() < 2 {
+		return fmt.Errorf("%w: it has one voter, and a publish needs two disks", ErrBusy)
+	}
+	if err := m.raft.Propose(entry); err != nil {
+		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
+	}
+	if done != nil {
+		m.reign.proposals = append(m.reign.proposals, proposal{m.last.Index + 1, done})
+	}
+	m.drive(now)
+	return nil
+}
+
+// apply passes committed entries to the machine's lane. Rosters take effect here and now.
+func (m *member) apply(message *raftpb.Message) {
+	if m.node.err != nil {
+		return
+	}
+	entries := message.Entries
+	waiting := make([]func(uint64, error), len(entries))
+	for i, e := range entries {
+		m.handed = position{e.GetTerm(), e.GetIndex()}
+		if e.GetType() == raftpb.EntryConfChange {
+			m.applyRoster()
+		}
+		if r := m.reign; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
+			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
+		}
+	}
+	m.onMachine(func(now time.Duration) {
+		for i, e := range entries {
+			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+				continue
+			}
+			if result, err := m.machine.Apply(now, e.Data); waiting[i] != nil {
+				waiting[i](result, err)
+			}
+		}
+	}, m.deliverLater(message.Responses))
+}
+
+func (m *member) applyRoster() {
+	next := m.pending[0].roster
+	m.pending = m.pending[1:]
+	for _, change := range m.roster.changesTo(next) {
+		m.raft.ApplyConfChange(change)
+	}
+	m.roster = next
+	m.learn(next)
+	m.log.Info("roster changed", "generation", next.Generation, "members", next.describe())
+	// Record the commit, or after a crash the member would wait to hear from a node that has left.
+	m.persist(&wal.Write{}, func(time.Duration) {})
+}
+
+// failRequests ends all that waits on this member.
+func (m *member) failRequests() {
+	if m.reign != nil {
+		for _, p := range m.reign.proposals {
+			p.done(0, ErrNotLeader)
+		}
+		m.reign.proposals = nil
+	}
+	m.failConfirmations()
+}

@@ -1,0 +1,198 @@
+package group
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+)
+
+const (
+	// A node with little to write still checkpoints, so that tombstones can go: after
+	// idleRest, or restFactor times as long as the last round took if that is more.
+	idleRest   = 30 * time.Second
+	restFactor = 100
+	// overdueFactor times the usual growth, and the node takes no more proposals.
+	overdueFactor  = 8
+	maxHeaderBytes = 64 << 10
+)
+
+// rounds paces checkpoints. A round starts a segment, saves each group in turn, and
+// deletes the log from before the previous round. What is left lets a member catch
+// up without a snapshot, or with one that took a whole round to arrive.
+type rounds struct {
+	running bool
+	// segment is the one that the latest round started, and grown what was logged since.
+	segment uint64
+	grown   int64
+	// kept is what was logged between the last two rounds, which only the next one deletes.
+	kept         int64
+	began, ended time.Duration
+}
+
+func (r *rounds) grow(entries []wal.Entry) {
+	for _, e := range entries {
+		r.grown += int64(e.Length) + entryOverhead
+	}
+}
+
+// roundBytes is the growth at which a round is due. It follows the size of the
+// state, so that checkpoints cost a fixed amount for each byte published.
+func (n *Node) roundBytes() int64 {
+	var held int64
+	for _, g := range n.groups {
+		held += g.condition.Held
+	}
+	return max(n.options.CheckpointBytes, held)
+}
+
+func (n *Node) checkpointsOverdue() bool {
+	return n.rounds.running && n.rounds.grown > overdueFactor*n.roundBytes()
+}
+
+func (n *Node) maybeStartRound(now time.Duration) {
+	r := &n.rounds
+	unsaved := r.kept > 2*n.roundBytes() // the state has shrunk, and the log should follow
+	for _, g := range n.groups {
+		if g.loading {
+			return
+		}
+		unsaved = unsaved || g.condition.Unsaved > 0
+	}
+	rested := now-r.ended > max(idleRest, restFactor*(r.ended-r.began))
+	if r.running || r.grown < n.roundBytes() && !(unsaved && rested) {
+		return
+	}
+	keep := r.segment
+	r.running, r.kept, r.grown, r.began = true, r.grown, 0, now
+	var segment uint64
+	n.run(LogLane, func(time.Duration) (err error) {
+		segment, err = n.log.Rotate()
+		return err
+	}, func(time.Duration) {
+		r.segment = segment
+		n.continueRound(0, keep)
+	})
+}
+
+func (n *Node) continueRound(next int, keep uint64) {
+	for ; next < len(n.groups); next++ {
+		if m := n.groups[next].member; m != nil && !m.saving && m.handed.Index > m.saved {
+			m.saveCheckpoint(func() { n.continueRound(next+1, keep) })
+			return
+		}
+	}
+	needed := keep
+	for _, g := range n.groups {
+		if m := g.member; m != nil {
+			needed = min(needed, m.storage.compact(m.saved, keep))
+		}
+	}
+	// A charter that made some of those segments needless may still be on its way to the disk.
+	n.write(nil, func(time.Duration, []wal.Entry) {
+		n.run(CheckpointLane, func(time.Duration) error { return n.log.Trim(needed) }, func(now time.Duration) {
+			n.rounds.running, n.rounds.ended = false, now
+		})
+	})
+}
+
+// imageHeader comes before a machine's image, in checkpoints and snapshots.
+type imageHeader struct {
+	Member uint64
+	At     position
+	Roster roster
+	// Term is one by which At was committed. Leaders of earlier terms may lack it.
+	Term uint64
+	// CopiedFrom is the member's; see compare.go.
+	CopiedFrom string
+}
+
+func (h imageHeader) writeTo(w io.Writer) error {
+	text := toJSON(h)
+	_, err := w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...))
+	return err
+}
+
+func readImageHeader(r io.Reader) (h imageHeader, err error) {
+	var length uint32
+	if err := binary.Read(r, binary.LittleEndian, &length); err != nil {
+		return h, err
+	}
+	text, err := io.ReadAll(io.LimitReader(r, int64(min(length, maxHeaderBytes))))
+	if err != nil {
+		return h, err
+	}
+	return h, json.Unmarshal(text, &h)
+}
+
+func (g *group) checkpointName() string { return fmt.Sprintf("group-%d", g.number) }
+
+// freeze passes to then the machine's state as of all that has been handed to it.
+func (m *member) freeze(then func(Image, func(io.Writer) error)) {
+	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
+	var image Image
+	m.onMachine(func(time.Duration) { image = m.machine.Freeze() }, func(time.Duration) {
+		then(image, func(w io.Writer) error {
+			if err := header.writeTo(w); err != nil {
+				return err
+			}
+			return image.Save(w)
+		})
+	})
+}
+
+func (m *member) saveCheckpoint(then func()) {
+	m.saving = true
+	index, name := m.handed.Index, m.checkpointName()
+	m.freeze(func(image Image, save func(io.Writer) error) {
+		var err error
+		m.node.run(CheckpointLane, func(time.Duration) error {
+			if err = checkpoint.Write(m.node.options.Folder, name, name, save); err == nil {
+				image.Saved()
+			}
+			return nil
+		}, func(time.Duration) {
+			// The save of a member that was given up meanwhile is expected to fail.
+			if m.saving, m.saved = false, index; err != nil && m.group.member == m {
+				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, err))
+			}
+			then()
+		})
+	})
+}
+
+// loadCheckpoint runs on the machine's lane. It leaves alone the checkpoint of another id.
+func (g *group) loadCheckpoint(now time.Duration, id uint64) (header imageHeader, err error) {
+	name := g.checkpointName()
+	err = checkpoint.Read(g.node.options.Folder, name, name, func(r io.Reader) (err error) {
+		if header, err = readImageHeader(r); err != nil || header.Member != id {
+			return err
+		}
+		return g.machine.Load(now, r)
+	})
+	return header, err
+}
+
+// startFrom brings the member in line with a checkpoint that the machine has loaded.
+// No write may be on its way. It returns what the log must be told, if anything.
+func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
+	m.handed, m.saved, m.roster, m.copiedFrom = saved.At, saved.At.Index, saved.Roster, saved.CopiedFrom
+	m.learn(saved.Roster)
+	m.hard.Commit = max(m.hard.Commit, saved.At.Index)
+	if saved.Term > m.hard.Term {
+		m.raiseTerm(saved.Term)
+	}
+	for len(m.pending) > 0 && m.pending[0].index <= saved.At.Index {
+		m.pending = m.pending[1:]
+	}
+	if m.storage.holds(saved.At) {
+		return nil
+	}
+	// The log stops short of a committed entry or contradicts it, so none of it is of use.
+	m.storage, m.last, m.pending = &storage{node: m.node, base: saved.At}, saved.At, nil
+	return &wal.Write{Charter: toJSON(charter{ID: m.id, Base: saved.At, Roster: saved.Roster})}
+}

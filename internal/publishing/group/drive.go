@@ -1,0 +1,143 @@
+package group
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+func (m *member) receive(now time.Duration, from string, message *raftpb.Message) {
+	if m.raft == nil || !m.admitted || message.GetTo() != m.id || !m.screen(now, from, message) {
+		return
+	}
+	_ = m.raft.Step(message) // it refuses only messages from ids that have left
+	m.heed(now, message)
+	m.drive(now)
+}
+
+// screen reports whether Raft may see a message.
+func (m *member) screen(now time.Duration, from string, message *raftpb.Message) bool {
+	current := message.GetTerm() >= m.hard.Term
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return m.electable(message)
+	case raftpb.MsgHeartbeat:
+		// A leader names as committed only an entry that this member has acknowledged.
+		committed := position{message.GetLogTerm(), message.GetCommit()}
+		if current && committed.Index > m.hard.Commit && !m.storage.holds(committed) {
+			m.vacate(fmt.Sprintf("it acknowledged entry %d and no longer has it, so its disk went back in time", committed.Index))
+			return false
+		}
+	case raftpb.MsgApp:
+		return len(m.node.queued) < maxQueuedWrites
+	case raftpb.MsgAppResp:
+		// An id must not help to commit its own removal: its copy is about to be given up.
+		return m.latestRoster().has(message.GetFrom())
+	case raftpb.MsgReadIndex:
+		return m.established() // or Raft would queue it without limit
+	case raftpb.MsgSnap:
+		if offered := message.GetSnapshot().GetMetadata().GetIndex(); current && offered > m.hard.Commit {
+			m.fetch(now, from, offered)
+			return false
+		}
+	}
+	return true
+}
+
+// drive carries out all that Raft wants done.
+func (m *member) drive(now time.Duration) {
+	for m.raft != nil && m.node.err == nil && m.raft.HasReady() {
+		ready := m.raft.Ready()
+		var write *wal.Write
+		if state := ready.HardState; state != nil {
+			m.hard = wal.State{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+		}
+		if ready.MustSync {
+			write = &wal.Write{Entries: ready.Entries}
+		}
+		m.observe(now)
+		var afterSync []*raftpb.Message
+		var toApply *raftpb.Message
+		for _, message := range ready.Messages {
+			switch {
+			case message.GetType() == raftpb.MsgStorageAppend:
+				afterSync = append(afterSync, message.Responses...)
+			case message.GetType() == raftpb.MsgStorageApply:
+				toApply = message
+			case m.mustWaitForDisk(message):
+				afterSync = append(afterSync, message)
+			default:
+				m.deliver(message)
+			}
+		}
+		if write != nil || len(afterSync) > 0 && m.unsynced > 0 {
+			m.persist(write, m.deliverLater(afterSync))
+		} else {
+			m.deliver(afterSync...)
+		}
+		if toApply != nil {
+			m.apply(toApply)
+		}
+		m.takeConfirmations(now, ready.ReadStates)
+	}
+}
+
+// mustWaitForDisk holds back two kinds of message that Raft would send at once.
+// A candidate's term must outlive a crash, because a voter that has forgotten its
+// vote learns the term from it. And a learner's log must never be ahead of every
+// voter's, because it could then set a floor that no candidate reaches.
+func (m *member) mustWaitForDisk(message *raftpb.Message) bool {
+	to, _ := m.roster.find(message.GetTo())
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgApp && !to.Voter
+}
+
+func (m *member) deliverLater(messages []*raftpb.Message) func(now time.Duration) {
+	owed := m.raft
+	return func(now time.Duration) {
+		if m.raft == owed {
+			m.deliver(messages...)
+			m.drive(now)
+		}
+	}
+}
+
+func (m *member) deliver(messages ...*raftpb.Message) {
+	for _, message := range messages {
+		switch kind := message.GetType(); {
+		case message.GetTo() == m.id:
+			_ = m.raft.Step(message) // it refuses only if this id has left
+			continue
+		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
+			continue
+		case kind == raftpb.MsgHeartbeat:
+			m.nameCommitted(message)
+		}
+		if to, ok := m.nodeOf(message.GetTo()); ok {
+			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
+		}
+	}
+}
+
+// nameCommitted adds to a heartbeat the term of its commit index. Raft alone would have
+// a rolled-back follower commit whatever it holds there, or panic if it holds nothing.
+func (m *member) nameCommitted(heartbeat *raftpb.Message) {
+	index := min(heartbeat.GetCommit(), m.handed.Index)
+	term, err := m.storage.Term(index)
+	if err != nil {
+		index = 0
+	}
+	heartbeat.Commit, heartbeat.LogTerm = new(index), new(term)
+}
+
+// nodeOf also knows ids that are newer than the member's roster, since one may lead.
+func (m *member) nodeOf(id uint64) (string, bool) {
+	for _, r := range []roster{m.roster, m.latestRoster(), m.known} {
+		if s, ok := r.find(id); ok {
+			return s.Node, true
+		}
+	}
+	return "", false
+}

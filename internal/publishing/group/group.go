@@ -1,0 +1,168 @@
+package group
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// group is what a node knows of one group, whether or not it has a member in it.
+type group struct {
+	node    *Node
+	number  int
+	machine Machine
+	log     *slog.Logger
+
+	loading bool
+	member  *member
+	// lost says that the node once had a member, so the group must not be founded again.
+	lost bool
+	// claim is the id under which the node asks for its seat, or zero.
+	claim uint64
+	// known is the newest roster that the node knows to be committed.
+	known roster
+
+	// answers holds each node's latest answer to a question of this run.
+	answers map[string]heard
+	askAt   time.Duration
+	// waiting is why the node cannot take part, in words.
+	waiting      string
+	waitingSince time.Duration
+	warned       bool
+
+	// saving says that the checkpoint file is being replaced.
+	saving  bool
+	polling bool
+	// leaving says that the node is about to stop, and wants no leadership back.
+	leaving   bool
+	condition Condition
+	comparison
+}
+
+// charter opens a member's share of the log. With a zero ID it records that the member is gone.
+type charter struct {
+	ID     uint64
+	Base   position
+	Roster roster
+}
+
+func (g *group) name() string { return g.node.options.Name }
+
+// onMachine runs work that cannot fail on the machine's lane.
+func (g *group) onMachine(work, then func(now time.Duration)) {
+	g.node.run(Lane(g.number), func(now time.Duration) error { work(now); return nil }, then)
+}
+
+func (g *group) tick(now time.Duration) {
+	if g.loading {
+		return
+	}
+	g.ask(now)
+	g.reconsider(now)
+	if g.member != nil {
+		g.member.tick(now)
+	}
+}
+
+// recover loads the checkpoint, and then joins it to the log.
+func (g *group) recover(stored *wal.Group) {
+	var c charter
+	if stored != nil {
+		if err := json.Unmarshal(stored.Charter, &c); err != nil {
+			g.node.fail(fmt.Errorf("group %d: the log's charter: %w", g.number, err))
+			return
+		}
+		g.known, g.lost = c.Roster, true
+	}
+	g.loading = true
+	var saved imageHeader
+	var failure error
+	g.node.run(Lane(g.number), func(now time.Duration) error {
+		saved, failure = g.loadCheckpoint(now, c.ID)
+		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, disk.ErrDamaged) {
+			return nil
+		}
+		return failure
+	}, func(time.Duration) {
+		g.loading = false
+		g.lost = g.lost || !errors.Is(failure, fs.ErrNotExist)
+		switch {
+		case c.ID == 0:
+		case errors.Is(failure, disk.ErrDamaged):
+			g.vacate(failure.Error())
+		default:
+			g.resume(c, stored, saved)
+		}
+	})
+}
+
+func (g *group) resume(c charter, stored *wal.Group, saved imageHeader) {
+	if saved.Member != c.ID {
+		saved = imageHeader{Roster: c.Roster}
+		if c.Base == founding {
+			saved.At = founding
+			g.onMachine(g.machine.Reset, nil)
+		}
+	}
+	s := &storage{node: g.node, base: c.Base, entries: stored.Entries}
+	if len(s.entries) > 0 && s.entries[0].Index != s.base.Index+1 {
+		// The front was trimmed, and with it the term of the entry before the first.
+		if first := s.entries[0]; first.Index == saved.At.Index+1 {
+			s.base = saved.At
+		} else {
+			s.base, s.entries = position{first.Term, first.Index}, s.entries[1:]
+		}
+	}
+	if s.base.Index > saved.At.Index || stored.State.Commit > max(s.last().Index, saved.At.Index) {
+		g.vacate("its checkpoint is missing, or older than its log needs")
+		return
+	}
+	g.node.rounds.grow(s.entries)
+	m := &member{group: g, id: c.ID, storage: s, hard: stored.State, last: s.last()}
+	g.member = m
+	w := m.startFrom(saved)
+	for i, e := range m.storage.entries {
+		if e.Type == raftpb.EntryConfChange && e.Index > saved.At.Index {
+			m.notePending(m.storage.entry(i))
+		}
+	}
+	m.restart(w)
+	g.log.Info("member loaded", "id", m.id, "checkpoint", saved.At.Index, "last", m.last.Index, "term", m.hard.Term)
+}
+
+// seat makes a member with an empty log.
+func (g *group) seat(c charter) *member {
+	g.member = &member{
+		group: g, id: c.ID, roster: c.Roster, storage: &storage{node: g.node, base: c.Base},
+		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
+		last: c.Base, handed: c.Base, saved: c.Base.Index,
+	}
+	g.known, g.claim, g.lost = c.Roster, 0, true
+	g.member.restart(&wal.Write{Charter: toJSON(c)})
+	return g.member
+}
+
+// vacate gives up the member for good. If the node still has a seat, it will claim it under a new id.
+func (g *group) vacate(why string) {
+	g.log.Warn("giving up this node's member of the group", "reason", why)
+	if g.member != nil {
+		g.member.stop()
+	}
+	g.member, g.condition, g.askAt = nil, Condition{}, 0
+	g.node.write(&wal.Write{Group: g.number, Charter: toJSON(charter{Roster: g.known})}, func(time.Duration, []wal.Entry) {})
+	g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
+}
+
+func (g *group) learn(r roster) {
+	if r.newerThan(g.known) {
+		g.known = r
+	}
+}

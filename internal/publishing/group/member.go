@@ -1,0 +1,192 @@
+package group
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+// quietLogger drops Raft's own account of events, but still panics where Raft does.
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// member is one Raft id, from the time that it takes a seat until it is given up.
+//
+// Invariant: storage.base.Index <= saved <= handed.Index <= hard.Commit <= last.Index.
+type member struct {
+	*group
+	id uint64
+	// raft is nil while the member restarts or fetches a snapshot.
+	raft    *raft.RawNode
+	storage *storage
+	// hard and last include what is still on its way to the disk.
+	hard     wal.State
+	last     position
+	unsynced int
+	// generation counts restarts, of which only the last takes effect.
+	generation int
+	// handed is the last entry passed to the machine's lane, and roster is as of that entry.
+	handed  position
+	roster  roster
+	pending []pendingRoster
+	// saved is the index that the checkpoint covers.
+	saved uint64
+	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
+	copiedFrom string
+
+	// Until it is admitted the member takes no Raft message and sends none. After
+	// that it helps to elect only logs that reach floor. See rejoin.go.
+	admitted bool
+	floor    position
+
+	election
+	confirmations
+	reign   *reign // nil unless it leads
+	fetchAt time.Duration
+}
+
+type pendingRoster struct {
+	index uint64
+	roster
+}
+
+// stop discards the RawNode. Whatever it is owed by the disk or the machine is ignored.
+func (m *member) stop() {
+	m.abdicate()
+	m.failRequests()
+	m.raft, m.leader = nil, raft.None
+}
+
+// restart makes a new RawNode once hard, w and all earlier writes are durable.
+// It is how a term, a vote or a log is changed from outside Raft.
+func (m *member) restart(w *wal.Write) {
+	m.stop()
+	if w == nil {
+		w = &wal.Write{}
+	}
+	m.generation++
+	generation := m.generation
+	m.persist(w, func(now time.Duration) {
+		if m.generation == generation && m.group.member == m {
+			m.start(now)
+		}
+	})
+}
+
+func (m *member) start(now time.Duration) {
+	m.storage.hard, m.storage.roster = m.hard, m.roster
+	var err error
+	m.raft, err = raft.NewRawNode(&raft.Config{
+		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		// One append travels while a member syncs another, and all that is proposed meanwhile
+		// shares the next. So the busier a group is, the less an entry costs.
+		MaxSizePerMsg: 2 << 20, MaxInflightMsgs: 2,
+		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
+	})
+	m.node.fail(err)
+	m.resetElection(now)
+	m.drive(now)
+}
+
+// persist writes w with the member's hard state.
+func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
+	if w != nil {
+		w.Group, w.State = m.number, m.hard
+		for _, e := range w.Entries {
+			m.last = position{e.GetTerm(), e.GetIndex()}
+			m.notePending(e)
+		}
+	}
+	m.unsynced++
+	m.node.write(w, func(now time.Duration, stored []wal.Entry) {
+		if m.unsynced--; w != nil {
+			m.storage.append(stored, w.Entries)
+		}
+		then(now)
+	})
+}
+
+// notePending keeps pending in step with an entry that goes at the end of the log.
+func (m *member) notePending(e *raftpb.Entry) {
+	m.pending = slices.DeleteFunc(m.pending, func(p pendingRoster) bool { return p.index >= e.GetIndex() })
+	if e.GetType() != raftpb.EntryConfChange {
+		return
+	}
+	var change raftpb.ConfChange
+	next := pendingRoster{index: e.GetIndex()}
+	if proto.Unmarshal(e.Data, &change) != nil || json.Unmarshal(change.Context, &next.roster) != nil {
+		m.node.fail(fmt.Errorf("group %d: entry %d is not a roster", m.number, e.GetIndex()))
+	}
+	m.pending = append(m.pending, next)
+}
+
+// latestRoster is the last roster in the log, committed or not.
+func (m *member) latestRoster() roster {
+	if len(m.pending) > 0 {
+		return m.pending[len(m.pending)-1].roster
+	}
+	return m.roster
+}
+
+func (m *member) tick(now time.Duration) {
+	if m.raft == nil {
+		return
+	}
+	m.poll()
+	m.releaseEntries()
+	if !m.admitted {
+		return
+	}
+	if m.reign != nil {
+		m.lead(now)
+	} else {
+		m.follow(now)
+	}
+	m.compare(now)
+	m.drive(now)
+	m.confirmRegularly(now)
+	m.drive(now)
+}
+
+// releaseEntries leaves to the disk what has been applied, and sent to every member that is keeping up.
+func (m *member) releaseEntries() {
+	done := m.handed.Index
+	if m.reign != nil {
+		for _, progress := range m.progress() {
+			if progress.State == tracker.StateReplicate {
+				done = min(done, progress.Next-1)
+			}
+		}
+	}
+	m.storage.release(done)
+}
+
+func (m *member) poll() {
+	if m.polling || m.handed.Index == 0 {
+		return
+	}
+	m.polling = true
+	var condition Condition
+	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
+		if m.polling = false; m.group.member != m {
+			return
+		}
+		m.condition = condition
+		for _, note := range condition.Notes {
+			if m.reign != nil {
+				_ = m.propose(now, note, nil) // notes may be lost
+			}
+		}
+	})
+}

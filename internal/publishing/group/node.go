@@ -1,0 +1,199 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+// maxQueuedWrites is where members stop listening to appends. Raft bounds the
+// entries that wait for a stuck disk, but not the answers that wait behind them.
+const maxQueuedWrites = 1 << 16
+
+// Node is one origin node's part in all groups. Calls must take turns. Callbacks
+// passed to it must neither block nor call it.
+type Node struct {
+	options Options
+	// start names this run of the node.
+	start    uint64
+	openedAt time.Duration
+	groups   []*group
+	log      *wal.Log
+	// queued goes to disk, under one fsync, when the frame being written is done.
+	queued  []queuedWrite
+	writing bool
+	rounds  rounds
+	// err is final. Once it is set, nothing is sent, written or applied.
+	err error
+}
+
+type queuedWrite struct {
+	write *wal.Write // nil to wait only for earlier writes
+	then  func(now time.Duration, stored []wal.Entry)
+}
+
+// Open reads the node's log, and starts to load its checkpoints.
+func Open(now time.Duration, options Options) (*Node, error) {
+	log, contents, err := wal.Open(options.Folder)
+	if err != nil {
+		return nil, err
+	}
+	if contents.Damage != nil {
+		options.Log.Error("the log is damaged and was set aside; this node will rejoin its groups from the others", "error", contents.Damage)
+	}
+	n := &Node{options: options, start: options.Random.Uint64(), openedAt: now, log: log}
+	n.rounds = rounds{segment: contents.Segment, began: now, ended: now}
+	for number, machine := range options.Machines {
+		g := &group{
+			node: n, number: number, machine: machine, log: options.Log.With("group", number),
+			answers: map[string]heard{}, lost: contents.SetAside,
+		}
+		g.auditAt = now + options.AuditEvery
+		n.groups = append(n.groups, g)
+		g.recover(contents.Groups[number])
+	}
+	return n, nil
+}
+
+// Close fails all that is pending and closes the log. No work may be running.
+func (n *Node) Close() error {
+	for _, g := range n.groups {
+		if g.member != nil {
+			g.member.failRequests()
+		}
+	}
+	n.fail(errors.New("the node is closed"))
+	return n.log.Close()
+}
+
+// Err returns why the node has stopped, if it has. After a failed write nobody
+// knows what the disk holds, so the process must end and start afresh.
+func (n *Node) Err() error { return n.err }
+
+// SetNodes replaces the names of all origin nodes.
+func (n *Node) SetNodes(nodes []string) { n.options.Nodes = nodes }
+
+// Tick lets time pass.
+func (n *Node) Tick(now time.Duration) {
+	if n.err != nil {
+		return
+	}
+	for _, g := range n.groups {
+		g.tick(now)
+	}
+	n.maybeStartRound(now)
+}
+
+// Receive takes a message from another node.
+func (n *Node) Receive(now time.Duration, from string, message Message) {
+	if n.err != nil || message.Group >= len(n.groups) {
+		return
+	}
+	switch g := n.groups[message.Group]; {
+	case g.loading:
+	case message.question != nil:
+		g.answerQuestion(now, from, message.question)
+	case message.answer != nil:
+		g.takeAnswer(now, from, message.answer)
+	case g.member != nil && message.era == g.member.roster.Era:
+		g.member.receive(now, from, message.raft)
+	}
+}
+
+// Propose adds an entry to a group that this node leads. Unless it returns an
+// error, done is called once: with ErrNotLeader, or with the machine's results
+// after two nodes have fsynced the entry.
+func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uint64, error)) error {
+	m, err := n.leader(group)
+	if err != nil {
+		return err
+	}
+	if n.checkpointsOverdue() {
+		return fmt.Errorf("%w: checkpoints have fallen behind the log", ErrBusy)
+	}
+	return m.propose(now, entry, done)
+}
+
+// Barrier calls done once the machine of a group that this node leads has applied
+// all that was committed before the call, or else with ErrNotLeader.
+func (n *Node) Barrier(now time.Duration, group int, done func(error)) {
+	m, err := n.leader(group)
+	if err != nil {
+		done(err)
+		return
+	}
+	m.barrier(now, func(time.Duration) { done(nil) }, func() { done(ErrNotLeader) })
+	m.drive(now)
+}
+
+func (n *Node) leader(group int) (*member, error) {
+	if m := n.groups[group].member; n.err == nil && m != nil && m.reign != nil {
+		return m, nil
+	}
+	return nil, ErrNotLeader
+}
+
+func (n *Node) fail(err error) {
+	if n.err == nil {
+		n.err = err
+	}
+}
+
+func (n *Node) send(to string, message Message) {
+	if n.err == nil {
+		n.options.World.Send(to, message)
+	}
+}
+
+// run hands work to a lane. An error from it stops the node.
+func (n *Node) run(lane Lane, work func(now time.Duration) error, then func(now time.Duration)) {
+	if n.err != nil {
+		return
+	}
+	var err error
+	n.options.World.Go(lane, func(now time.Duration) { err = work(now) }, func(now time.Duration) {
+		if n.fail(err); n.err == nil && then != nil {
+			then(now)
+		}
+	})
+}
+
+// write calls then once w, and every write before it, is durable.
+func (n *Node) write(w *wal.Write, then func(now time.Duration, stored []wal.Entry)) {
+	n.queued = append(n.queued, queuedWrite{w, then})
+	n.flush()
+}
+
+func (n *Node) flush() {
+	if n.writing || len(n.queued) == 0 {
+		return
+	}
+	queued := n.queued
+	n.queued, n.writing = nil, true
+	var writes []wal.Write
+	for _, q := range queued {
+		if q.write != nil {
+			writes = append(writes, *q.write)
+		}
+	}
+	var stored [][]wal.Entry
+	n.run(LogLane, func(time.Duration) (err error) {
+		if len(writes) > 0 {
+			stored, err = n.log.Append(writes)
+		}
+		return err
+	}, func(now time.Duration) {
+		for _, q := range queued {
+			var entries []wal.Entry
+			if q.write != nil {
+				entries, stored = stored[0], stored[1:]
+				n.rounds.grow(entries)
+			}
+			q.then(now, entries)
+		}
+		n.writing = false
+		n.flush()
+	})
+}

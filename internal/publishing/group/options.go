@@ -1,0 +1,127 @@
+// Package group runs one origin node's part in the Raft groups.
+//
+// It is the protocol alone, with no socket, goroutine or clock. A [Node] is told
+// the time and what arrives, and hands slow work to a [World]; a process and the
+// simulation differ only in that World. Consensus is go.etcd.io/raft's. Around it:
+//
+//   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
+//     until others have told it what it may have forgotten.
+//   - seats.go: a member that has lost entries gives its seat to a new id.
+//   - confirm.go: confirmations of leadership, and the lease that rests on them.
+//   - compare.go: a member whose rows differ from the other two's gives them up.
+//   - checkpoint.go, snapshot.go: cutting the log, and catching up without it.
+//
+// A group survives the loss or rollback of any one disk at a time, on top of any
+// number of crashes, pauses and cuts.
+package group
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// TickEvery is how often Node.Tick must be called.
+const TickEvery = 50 * time.Millisecond
+
+var (
+	// ErrNotLeader says to try the group's leader. A proposal that fails with it may still commit.
+	ErrNotLeader = errors.New("this node does not lead the group")
+	// ErrBusy says that a proposal was not taken, and may be a little later.
+	ErrBusy = errors.New("the group is taking no more for now")
+)
+
+// Options describes a node.
+type Options struct {
+	Name string
+	// Nodes names all origin nodes. Its order places the groups when they are
+	// founded; from then on each group's roster does.
+	Nodes []string
+	// Machines holds a state machine for each group.
+	Machines []Machine
+	Folder   disk.FS
+	World    World
+	// Random must differ from one start to the next.
+	Random *rand.Rand
+	Log    *slog.Logger
+	// CheckpointBytes is the least growth of the log that calls for checkpoints.
+	CheckpointBytes int64
+	// CacheBytes is the most of its newest entries that each group keeps in memory.
+	CacheBytes int64
+	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
+	AuditEvery time.Duration
+}
+
+// World is everything that takes time. Send and Go never block.
+type World interface {
+	// Send may lose, delay, repeat or reorder messages.
+	Send(node string, message Message)
+	// Fetch returns what the other node's Snapshot writes. Reads must fail
+	// rather than stall. It is called only from work.
+	Fetch(node string, group int) (io.ReadCloser, error)
+	// Go runs work once the lane's earlier work is done, and then runs then, unless
+	// it is nil. then counts as a call of the Node. work may run beside such calls.
+	Go(lane Lane, work, then func(now time.Duration))
+}
+
+// Lane orders work. Lanes from zero up belong to the machine of that group.
+type Lane int
+
+// The lanes that all groups share.
+const (
+	LogLane Lane = -1 - iota
+	CheckpointLane
+)
+
+// Machine is what a group replicates. Its methods are called on its lane.
+type Machine interface {
+	// Reset makes the machine what it is before the first entry.
+	Reset(now time.Duration)
+	// Load replaces the machine's state by what an Image saved.
+	Load(now time.Duration, r io.Reader) error
+	// Drop discards the state, until the next Reset or Load.
+	Drop()
+	// Apply takes a committed entry. Its results go to the proposer, and must be
+	// the same on every member.
+	Apply(now time.Duration, entry []byte) (uint64, error)
+	// Confirm says that all that was committed before asOf has been applied.
+	Confirm(asOf time.Duration)
+	SetLeading(leading bool)
+	// Poll is called about once a tick.
+	Poll(now time.Duration) Condition
+	// BeginDigest returns an entry that has every member digest its state. The
+	// leader's notes carry the round on, and each Condition shows how it ended.
+	BeginDigest(round uint64) (entry []byte)
+	// Audit says that another member has the same state, so copies may be mended from it.
+	Audit()
+	// Freeze must be quick. The slow part is left to the Image.
+	Freeze() Image
+}
+
+// Image is a machine's state at one point of the log. It is saved beside later
+// calls of the machine, and may include effects of later entries, provided that
+// applying those again does no harm.
+type Image interface {
+	Save(w io.Writer) error
+	// Saved says that what Save wrote is now the node's durable checkpoint.
+	Saved()
+}
+
+// Condition is a machine's account of itself.
+type Condition struct {
+	// Notes are entries that a leader wants proposed. They may be lost.
+	Notes [][]byte
+	// Digest is from the last round finished since the state was loaded. Digesting says that one is running.
+	Digest    Digest
+	Digesting bool
+	// Warm says that the machine could start to lead at no cost.
+	Warm bool
+	// Reach is how many regions it could feed.
+	Reach int
+	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
+	Unsaved, Held int64
+}

@@ -1,0 +1,103 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+)
+
+// fetchPause is the rest after a fetch that failed.
+const fetchPause = 250 * time.Millisecond
+
+// errFetch marks a failure of the network or the sender, as opposed to this node's disk.
+var errFetch = errors.New("fetch")
+
+// Snapshot prepares a group's state for another node's World.Fetch. It calls ready
+// with a function that streams it, which may run beside calls of the Node. A
+// snapshot holds only what is committed, so any member can give one, in any term.
+func (n *Node) Snapshot(group int, ready func(stream func(io.Writer) error)) error {
+	var m *member
+	if group >= 0 && group < len(n.groups) {
+		m = n.groups[group].member
+	}
+	if n.err != nil || m == nil || m.raft == nil || m.handed.Index == 0 {
+		return fmt.Errorf("this node holds nothing of group %d", group)
+	}
+	m.freeze(func(_ Image, save func(io.Writer) error) {
+		ready(func(w io.Writer) error { return checkpoint.Encode(w, m.checkpointName(), save) })
+	})
+	return nil
+}
+
+// fetch takes up a leader's offer. The member leaves Raft, makes the snapshot its
+// checkpoint, and starts from it just as it would after a crash.
+func (m *member) fetch(now time.Duration, from string, offered uint64) {
+	if m.saving || now < m.fetchAt {
+		return
+	}
+	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
+	m.stop()
+	m.saving = true
+	era := m.roster.Era
+	var header imageHeader
+	var failure error
+	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
+		if err = m.download(from, offered, era); errors.Is(err, errFetch) {
+			failure, err = err, nil
+		} else if err == nil {
+			header, err = m.loadCheckpoint(now, m.id)
+		}
+		return err
+	}, func(time.Duration) {
+		m.node.write(nil, func(now time.Duration, _ []wal.Entry) {
+			switch m.saving = false; {
+			case m.group.member != m:
+			case failure != nil:
+				m.log.Warn("the snapshot did not arrive", "error", failure)
+				m.fetchAt = now + fetchPause
+				m.restart(nil)
+			default:
+				m.log.Info("snapshot loaded", "index", header.At.Index)
+				m.condition = Condition{} // its digest was of the rows that have gone
+				m.restart(m.startFrom(header))
+			}
+		})
+	})
+}
+
+// download runs on the machine's lane.
+func (m *member) download(from string, offered, era uint64) error {
+	stream, err := m.node.options.World.Fetch(from, m.number)
+	if err != nil {
+		return fmt.Errorf("%w from %s: %w", errFetch, from, err)
+	}
+	defer stream.Close()
+	name := m.checkpointName()
+	var diskErr error
+	err = checkpoint.Decode(stream, name, func(r io.Reader) error {
+		header, err := readImageHeader(r)
+		if err != nil {
+			return err
+		}
+		if header.At.Index < offered || header.Roster.Era != era || !header.Roster.has(m.id) {
+			return errors.New("the snapshot is not the one that was offered")
+		}
+		header.Member, header.CopiedFrom = m.id, from
+		diskErr = checkpoint.Write(m.node.options.Folder, name, name, func(w io.Writer) error {
+			if err := header.writeTo(w); err != nil {
+				return err
+			}
+			_, err := io.Copy(w, r)
+			return err
+		})
+		return nil // if the stream was at fault, Decode says so
+	})
+	if err != nil {
+		return fmt.Errorf("%w from %s: %w", errFetch, from, err)
+	}
+	return diskErr
+}

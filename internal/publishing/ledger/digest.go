@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+const (
+	// stepBytes is about how much one step digests, so that publishes never wait long behind it.
+	stepBytes    = 4 << 20
+	maxRangeBits = 40
+)
+
+// digesting is the ledger's part in a comparison of the members. One entry begins
+// a round, and each later step digests the next range of keys. Every member applies
+// the same entries, so all digest each range at the same point of the log, whichever
+// steps were lost or repeated on their way into it.
+//
+// None of this is saved: a member that loads an image sits out the round.
+type digesting struct {
+	// exact says that the rows are just what the applied entries made them. An image may
+	// be ahead of its place in the log, and only a confirmation shows that replay has passed it.
+	exact bool
+	// running is zero between rounds. It goes on with the keys of copies[at].
+	running group.Digest
+	at      int
+	keys    row.Range
+	// finished is the last round to have covered every key.
+	finished group.Digest
+}
+
+// BeginDigest is part of group.Machine.
+func (l *Ledger) BeginDigest(round uint64) []byte {
+	var largest int64
+	for _, held := range l.copies {
+		_, bytes := held.Unsaved()
+		largest = max(largest, bytes)
+	}
+	entry := binary.LittleEndian.AppendUint64([]byte{kindBeginDigest}, round)
+	return append(entry, byte(row.RangeBits(int(largest), stepBytes)))
+}
+
+func (l *Ledger) beginDigest(body []byte) error {
+	if len(body) != 9 || body[8] > maxRangeBits {
+		return errMalformed
+	}
+	if l.exact {
+		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
+		l.at, l.keys = 0, row.Range{Bits: int(body[8])}
+	}
+	return nil
+}
+
+func (l *Ledger) stepDigest() {
+	if l.running.Round == 0 {
+		return
+	}
+	l.running.Sum += l.copies[l.at].Digest(l.keys)
+	if l.keys.Prefix++; !l.keys.Valid() {
+		l.at, l.keys.Prefix = l.at+1, 0
+	}
+	if l.at == len(l.copies) {
+		l.running, l.finished = group.Digest{}, l.running
+	}
+}
+
+// Audit is part of group.Machine.
+func (l *Ledger) Audit() {
+	for _, held := range l.copies {
+		held.Audit()
+	}
+}

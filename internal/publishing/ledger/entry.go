@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+// An entry is a kind and then, little-endian:
+//
+//	publish: | head | writer | 8 bytes for each key, writes first | 4 for each importance | values |
+//	open:    | head | writer |
+//	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
+//	begin digest: | 8 bytes: round | 1: bits in a range of keys |
+//	step digest:  nothing
+//	drop:    | head |
+const (
+	kindPublish = iota + 1
+	kindOpen
+	kindNotes
+	kindBeginDigest
+	kindStepDigest
+	kindDrop
+)
+
+// MaxWriterBytes is the longest name of a writer.
+const MaxWriterBytes = 128
+
+var errMalformed = errors.New("malformed entry")
+
+// Stamp names a publish for retries. With no Writer it is zero.
+type Stamp struct {
+	Writer          string
+	Epoch, Sequence uint64
+	// After, unless zero, is a sequence that must have come first.
+	After uint64
+}
+
+// head is the fixed part of a publish or an open.
+type head struct {
+	// Second is the proposer's wall clock. It only makes versions readable.
+	Second                 int64
+	Epoch, Sequence, After uint64
+	// Fingerprint is a hash of the rows, to tell a retry from a sequence used twice.
+	Fingerprint                  uint64
+	Table                        row.Table
+	Writes, Deletes, Importances uint32
+	WriterBytes                  uint8
+}
+
+var headBytes = binary.Size(head{})
+
+// publish is a parsed entry. Its slices alias the entry.
+type publish struct {
+	head
+	writer, keys, importance, values []byte
+}
+
+func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error) {
+	switch {
+	case s == Stamp{}:
+	case s.Writer == "" || len(s.Writer) > MaxWriterBytes:
+		return nil, fmt.Errorf("writer: the name has %d bytes: use 1 to %d", len(s.Writer), MaxWriterBytes)
+	case s.Epoch == 0:
+		return nil, errors.New("stamp.epoch: it is zero: use the epoch that OpenWriter returned")
+	case s.Sequence == 0 && kind == kindPublish:
+		return nil, errors.New("stamp.sequence: it is zero: count a writer's publishes from 1")
+	}
+	h.Second, h.Epoch, h.Sequence, h.After, h.WriterBytes = wall.Unix(), s.Epoch, s.Sequence, s.After, uint8(len(s.Writer))
+	entry, err := binary.Append(append(make([]byte, 0, 1+headBytes+len(s.Writer)+room), kind), binary.LittleEndian, h)
+	return append(entry, s.Writer...), err
+}
+
+// Open returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
+func Open(wall time.Time, stamp Stamp) ([]byte, error) { return stamp.begin(kindOpen, wall, head{}, 0) }
+
+// DropTable returns the entry that deletes all of a table's rows in a group.
+func DropTable(wall time.Time, table row.Table) ([]byte, error) {
+	return Stamp{}.begin(kindDrop, wall, head{Table: table}, 0)
+}
+
+// Publish checks a batch, and returns the entry that publishes it in a group.
+func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
+	if err := b.CheckSize(); err != nil {
+		return nil, err
+	}
+	if err := b.Check(); err != nil {
+		return nil, err
+	}
+	h := head{Table: b.Table, Writes: uint32(len(b.IDs)), Deletes: uint32(len(b.Deletes)), Importances: uint32(len(b.Importance))}
+	entry, err := stamp.begin(kindPublish, wall, h, 8*b.Len()+4*len(b.Importance)+len(b.Values))
+	if err != nil {
+		return nil, err
+	}
+	rowsAt := len(entry)
+	for i := range b.Len() {
+		key := b.Table.Key(b.ID(i))
+		if actual := shape.GroupOf(key); actual != group {
+			return nil, fmt.Errorf("ids: %d belongs to group %d, not %d: send it there, or use Publish", b.ID(i), actual, group)
+		}
+		entry = binary.LittleEndian.AppendUint64(entry, uint64(key))
+	}
+	for _, importance := range b.Importance {
+		entry = binary.LittleEndian.AppendUint32(entry, math.Float32bits(importance))
+	}
+	entry = append(entry, b.Values...)
+	binary.LittleEndian.PutUint64(entry[fingerprintAt:], xxh3.Hash(entry[rowsAt:]))
+	return entry, nil
+}
+
+// fingerprintAt is where head.Fingerprint lies in an entry.
+const fingerprintAt = 1 + 4*8
+
+func parsePublish(body []byte) (p publish, err error) {
+	if _, err := binary.Decode(body, binary.LittleEndian, &p.head); err != nil {
+		return p, errMalformed
+	}
+	body = body[headBytes:]
+	keyBytes, importanceBytes := 8*(int(p.Writes)+int(p.Deletes)), 4*int(p.Importances)
+	if int(p.WriterBytes)+keyBytes+importanceBytes > len(body) || p.Importances != 0 && p.Importances != p.Writes {
+		return p, errMalformed
+	}
+	p.writer, body = body[:p.WriterBytes], body[p.WriterBytes:]
+	p.keys, p.importance, p.values = body[:keyBytes], body[keyBytes:][:importanceBytes], body[keyBytes+importanceBytes:]
+	isLayer := p.Table.Dense() && p.Writes == 1 && len(p.values) > 0 && len(p.values) <= row.MaxDenseBytes
+	areRows := (!p.Table.Dense() || p.Writes == 0) && len(p.values) == int(p.Writes)*p.Table.Width()
+	if keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
+		return p, errMalformed
+	}
+	return p, nil
+}
+
+func appendNote(entry []byte, p partition.ID, note []byte) []byte {
+	if entry == nil {
+		entry = []byte{kindNotes}
+	}
+	entry = binary.LittleEndian.AppendUint32(entry, uint32(p))
+	return append(binary.LittleEndian.AppendUint32(entry, uint32(len(note))), note...)
+}
+
+func cutNote(body []byte) (p partition.ID, note, rest []byte, ok bool) {
+	if len(body) < 8 || int(binary.LittleEndian.Uint32(body[4:])) > len(body)-8 {
+		return 0, nil, nil, false
+	}
+	end := 8 + int(binary.LittleEndian.Uint32(body[4:]))
+	return partition.ID(binary.LittleEndian.Uint32(body)), body[8:end], body[end:], true
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// image is a run of sections: the summary as JSON, and then each copy.
+//
+// The summary is exact as of Freeze. The copies are saved while publishing goes
+// on, and may be ahead of it. Replay gives each entry the version that it had
+// before, and rows merge by highest version, so they come out the same.
+type image struct {
+	ledger      *Ledger
+	incarnation int
+	summary     summary
+	copies      []*replica.Copy
+	frontiers   []row.Version
+}
+
+type summary struct {
+	Version row.Version
+	Writers []writer
+}
+
+// Freeze is part of group.Machine.
+func (l *Ledger) Freeze() group.Image {
+	return &image{ledger: l, incarnation: l.incarnation, summary: summary{l.version, l.writers.list()}, copies: l.copies}
+}
+
+func (m *image) Save(w io.Writer) error {
+	m.ledger.swapping.RLock()
+	defer m.ledger.swapping.RUnlock()
+	if m.incarnation != m.ledger.incarnation {
+		return errors.New("the group's rows were replaced before they could be saved")
+	}
+	slices.SortFunc(m.summary.Writers, byActivity)
+	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
+	for i := 0; i < len(m.copies) && err == nil; i++ {
+		err = writeSection(w, func(w io.Writer) error {
+			frontier, err := m.copies[i].Save(w)
+			m.frontiers = append(m.frontiers, frontier)
+			return err
+		})
+	}
+	return err
+}
+
+func (m *image) Saved() {
+	for i, held := range m.copies {
+		held.Saved(m.frontiers[i])
+	}
+}
+
+// Load is part of group.Machine. After an error the ledger must be dropped.
+func (l *Ledger) Load(now time.Duration, r io.Reader) error {
+	l.Reset(now) // frees the old rows first, so that the node never holds the group twice
+	var saved summary
+	text, err := io.ReadAll(&sectionReader{r: r})
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err != nil {
+		return fmt.Errorf("the writers of group %d: %w", l.group, err)
+	}
+	l.version = saved.Version
+	for _, w := range saved.Writers {
+		l.writers[string(w.Name)] = &w
+	}
+	for i, held := range l.copies {
+		if err := held.Load(now, &sectionReader{r: r}); err != nil {
+			return fmt.Errorf("partition %d: %w", l.partition(i), err)
+		}
+	}
+	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
+		return errors.Join(fmt.Errorf("group %d does not end after its last partition", l.group), err)
+	}
+	return nil
+}
+
+// A section is pieces, each after its length in 4 bytes, and then a length of zero.
+type sectionWriter struct{ w io.Writer }
+
+func writeSection(w io.Writer, write func(io.Writer) error) error {
+	if err := write(sectionWriter{w}); err != nil {
+		return err
+	}
+	return binary.Write(w, binary.LittleEndian, uint32(0))
+}
+
+func (s sectionWriter) Write(piece []byte) (int, error) {
+	if len(piece) == 0 {
+		return 0, nil
+	}
+	if err := binary.Write(s.w, binary.LittleEndian, uint32(len(piece))); err != nil {
+		return 0, err
+	}
+	return s.w.Write(piece)
+}
+
+type sectionReader struct {
+	r     io.Reader
+	left  uint32
+	ended bool
+}
+
+func (s *sectionReader) Read(into []byte) (n int, err error) {
+	if s.left == 0 && !s.ended {
+		err = binary.Read(s.r, binary.LittleEndian, &s.left)
+		s.ended = err == nil && s.left == 0
+	}
+	if s.ended {
+		return 0, io.EOF
+	}
+	if err == nil {
+		n, err = s.r.Read(into[:min(len(into), int(s.left))])
+		s.left -= uint32(n)
+	}
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}

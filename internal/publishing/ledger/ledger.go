@@ -1,0 +1,229 @@
+// Package ledger is the state machine of one Raft group. It decides whether a
+// committed publish takes effect, gives it a version, and puts its rows into the
+// node's copies of the group's partitions.
+//
+// Those decisions are made when an entry is applied, not when it is proposed, so
+// every member makes the same ones, whichever leader took the request.
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+const (
+	// maxNoteBytes is where an entry of notes stops. Other partitions get their turn in the next.
+	maxNoteBytes = 4 << 20
+	// An entry costs a round of messages and fsyncs whatever its size, so one
+	// under smallNoteBytes is followed by a pause.
+	smallNoteBytes = 64 << 10
+	notePause      = 200 * time.Millisecond
+)
+
+// Ledger is a group.Machine.
+type Ledger struct {
+	node  *replica.Node
+	shape partition.Shape
+	group int
+
+	version row.Version
+	writers writers
+	leading bool
+	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
+	nextNote int
+	noteAt   time.Duration
+	// writes is scratch space for each copy.
+	writes [][]replica.Write
+	digesting
+
+	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
+	swapping sync.RWMutex
+	// copies are the group's partitions in rising order, or nil while the ledger is dropped.
+	copies []*replica.Copy
+	// incarnation counts resets and loads, which end any Image or View made before them.
+	incarnation int
+}
+
+// New returns the ledger of a group, which holds nothing until it is reset or loaded.
+func New(node *replica.Node, shape partition.Shape, group int) *Ledger {
+	return &Ledger{node: node, shape: shape, group: group}
+}
+
+func (l *Ledger) partition(i int) partition.ID { return partition.ID(l.group + i*l.shape.Groups) }
+
+// copyOf returns the place of a partition in copies.
+func (l *Ledger) copyOf(p partition.ID) (int, bool) {
+	i := int(p) / l.shape.Groups
+	return i, p.Group(l.shape.Groups) == l.group && i < len(l.copies)
+}
+
+// Reset is part of group.Machine.
+func (l *Ledger) Reset(now time.Duration) {
+	l.Drop()
+	l.swapping.Lock()
+	defer l.swapping.Unlock()
+	for i := 0; int(l.partition(i)) < l.shape.Partitions; i++ {
+		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
+	}
+	l.version, l.writers, l.writes = 0, writers{}, make([][]replica.Write, len(l.copies))
+}
+
+// Drop is part of group.Machine.
+func (l *Ledger) Drop() {
+	l.swapping.Lock()
+	defer l.swapping.Unlock()
+	for i := range l.copies {
+		l.node.Release(l.partition(i))
+	}
+	l.copies, l.leading, l.digesting = nil, false, digesting{}
+	l.incarnation++
+}
+
+// Apply returns the version of a publish, an open or a drop.
+func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
+	switch kind, body := entry[0], entry[1:]; kind {
+	case kindPublish, kindOpen:
+		p, err := parsePublish(body)
+		if err != nil {
+			return 0, err
+		}
+		version, err := l.publish(now, kind, p)
+		return uint64(version), err
+	case kindDrop:
+		return l.dropTable(now, body)
+	case kindNotes:
+		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
+			if i, ok := l.copyOf(p); ok {
+				l.copies[i].ApplyNote(now, note)
+			}
+		}
+		return 0, nil
+	case kindBeginDigest:
+		return 0, l.beginDigest(body)
+	case kindStepDigest:
+		l.stepDigest()
+		return 0, nil
+	}
+	return 0, errMalformed
+}
+
+func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.Version, err error) {
+	defer l.clearWrites()
+	if err := l.sortWrites(p); err != nil {
+		return 0, err
+	}
+	next := l.version.Next(time.Unix(p.Second, 0))
+	switch version = next; {
+	case len(p.writer) == 0:
+	case kind == kindOpen:
+		err = l.writers.open(p, next)
+	default:
+		version, err = l.writers.admit(p, next)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if version == next {
+		l.version = next
+		for i, held := range l.copies {
+			held.Commit(now, next, l.writes[i])
+		}
+	}
+	return version, nil
+}
+
+func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
+	p, err := parsePublish(body)
+	if err != nil || !p.Table.Valid() {
+		return 0, errMalformed
+	}
+	l.version = l.version.Next(time.Unix(p.Second, 0))
+	for _, held := range l.copies {
+		held.CommitDrop(now, l.version, p.Table)
+	}
+	return uint64(l.version), nil
+}
+
+// sortWrites fills writes with the rows of p.
+func (l *Ledger) sortWrites(p publish) error {
+	width := len(p.values) / max(int(p.Writes), 1)
+	for n := range len(p.keys) / 8 {
+		write := replica.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:]))}
+		if n < int(p.Writes) {
+			write.Value = p.values[n*width : (n+1)*width]
+		}
+		if n < int(p.Importances) {
+			write.Importance = math.Float32frombits(binary.LittleEndian.Uint32(p.importance[4*n:]))
+		}
+		i, ok := l.copyOf(partition.Of(write.Key, l.shape.Partitions))
+		if !ok {
+			return errMalformed
+		}
+		l.writes[i] = append(l.writes[i], write)
+	}
+	return nil
+}
+
+// clearWrites lets go of the entry, which may be a dense layer.
+func (l *Ledger) clearWrites() {
+	for i := range l.writes {
+		clear(l.writes[i])
+		l.writes[i] = l.writes[i][:0]
+	}
+}
+
+// Confirm is part of group.Machine.
+func (l *Ledger) Confirm(asOf time.Duration) {
+	l.exact = true
+	for _, held := range l.copies {
+		held.Confirm(l.version, asOf)
+	}
+}
+
+// SetLeading is part of group.Machine.
+func (l *Ledger) SetLeading(leading bool) {
+	l.leading = leading
+	for _, held := range l.copies {
+		held.SetLeading(leading)
+	}
+}
+
+// Poll is part of group.Machine.
+func (l *Ledger) Poll(now time.Duration) group.Condition {
+	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
+	for _, held := range l.copies {
+		unsaved, bytes := held.Unsaved()
+		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
+		condition.Warm = condition.Warm && held.Warm(now)
+	}
+	if notes := l.takeNotes(now); notes != nil {
+		condition.Notes = append(condition.Notes, notes)
+	}
+	if l.leading && condition.Digesting {
+		condition.Notes = append(condition.Notes, []byte{kindStepDigest})
+	}
+	return condition
+}
+
+func (l *Ledger) takeNotes(now time.Duration) (notes []byte) {
+	if !l.leading || now < l.noteAt {
+		return nil
+	}
+	for turn := 0; turn < len(l.copies) && len(notes) < maxNoteBytes; turn++ {
+		l.nextNote = (l.nextNote + 1) % len(l.copies)
+		if note := l.copies[l.nextNote].TakeNote(); note != nil {
+			notes = appendNote(notes, l.partition(l.nextNote), note)
+		}
+	}
+	if notes != nil && len(notes) < smallNoteBytes {
+		l.noteAt = now + notePause
+	}
+	return notes
+}

@@ -1,0 +1,193 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+var (
+	shape = partition.Shape{Partitions: 3, Groups: 1}
+	table = row.NewTable("items", row.FP16, 2)
+	noon  = time.Unix(1_800_000_000, 0)
+)
+
+type fixture struct {
+	*Ledger
+	t testing.TB
+}
+
+func newFixture(t testing.TB) fixture {
+	node := replica.New(replica.Options{
+		Self: replica.Identity{Role: replica.Origin}, Partitions: shape.Partitions, Target: time.Minute, Log: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(node.Close)
+	l := New(node, shape, 0)
+	l.Reset(0)
+	return fixture{l, t}
+}
+
+// entry sets row 1 to a value, or with a zero sequence opens the writer.
+func (f fixture) entry(stamp Stamp, value byte) []byte {
+	entry, err := Open(noon, stamp)
+	if stamp.Sequence > 0 {
+		entry, err = Publish(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{value, 0, 0, 0}}, shape, 0)
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return entry
+}
+
+func (f fixture) apply(stamp Stamp, value byte, want error) uint64 {
+	f.t.Helper()
+	version, err := f.Apply(0, f.entry(stamp, value))
+	if !errors.Is(err, want) {
+		f.t.Fatalf("%+v: got %v, want %v", stamp, err, want)
+	}
+	return version
+}
+
+func (f fixture) expect(value byte, version uint64) {
+	f.t.Helper()
+	var got row.Row
+	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { got = r })
+	if got.Value == nil || got.Value[0] != value || uint64(got.Version) != version {
+		f.t.Fatalf("got %v, want value %d at version %d", got, value, version)
+	}
+}
+
+func stamp(epoch, sequence uint64) Stamp {
+	return Stamp{Writer: "trainer", Epoch: epoch, Sequence: sequence}
+}
+
+func TestRetriesAndReplacedTrainersNeverOverwrite(t *testing.T) {
+	f := newFixture(t)
+	f.apply(stamp(5, 1), 1, ErrFenced)
+	f.apply(stamp(5, 0), 0, nil)
+	first := f.apply(stamp(5, 1), 1, nil)
+	f.apply(Stamp{Writer: "trainer", Epoch: 5, Sequence: 3, After: 2}, 3, ErrEarly)
+	third := f.apply(stamp(5, 3), 3, nil)
+	f.apply(stamp(5, 0), 0, nil) // a late repeat of the opening forgets nothing
+	if again := f.apply(stamp(5, 1), 1, nil); again != first || third <= first {
+		t.Errorf("versions %d, %d, and %d for a retry of the first", first, third, again)
+	}
+	f.apply(stamp(5, 2), 2, ErrLate)
+	f.apply(stamp(5, 3), 4, ErrReused)
+	f.apply(stamp(6, 0), 0, nil)
+	f.apply(stamp(5, 4), 4, ErrFenced)
+	f.apply(stamp(5, 0), 0, ErrFenced)
+	f.expect(3, third)
+	f.expect(9, f.apply(stamp(6, 1), 9, nil))
+}
+
+func TestWhatIsForgottenIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.apply(stamp(1, 0), 0, nil)
+	for sequence := range uint64(remembered + 1) {
+		f.apply(stamp(1, sequence+1), 1, nil)
+	}
+	f.apply(stamp(1, 1), 1, ErrLate)
+	f.apply(stamp(1, 2), 1, nil)
+	for i := range maxWriters {
+		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
+	}
+	if f.apply(stamp(1, 100), 1, ErrFenced); len(f.writers) != maxWriters {
+		t.Errorf("it remembers %d writers", len(f.writers))
+	}
+}
+
+func TestReplayOverAnImageThatRanAheadGivesTheSameLedger(t *testing.T) {
+	original, restored := newFixture(t), newFixture(t)
+	original.apply(stamp(1, 0), 0, nil)
+	first := original.apply(stamp(1, 1), 1, nil)
+	image := original.Freeze()
+	second, third := original.apply(stamp(1, 2), 2, nil), original.apply(stamp(1, 3), 3, nil)
+	var saved bytes.Buffer
+	if err := errors.Join(image.Save(&saved), restored.Load(0, &saved)); err != nil {
+		t.Fatal(err)
+	}
+	if restored.apply(stamp(1, 1), 1, nil) != first || restored.apply(stamp(1, 2), 2, nil) != second {
+		t.Error("replay gave other versions")
+	}
+	restored.expect(3, third)
+
+	view := original.View()
+	if original.Reset(0); image.Save(&saved) == nil || view.Read(table, []row.Key{1}, func(int, row.Row) {}) {
+		t.Error("an image or a view outlived its rows")
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	seeds := newFixture(f)
+	f.Add(seeds.entry(stamp(1, 1), 1))
+	f.Add(seeds.entry(stamp(1, 0), 0))
+	f.Add(appendNote(nil, 1, []byte("note")))
+	f.Add(seeds.BeginDigest(1))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		l := newFixture(t)
+		l.Confirm(0)
+		defer l.stepDigest()
+		l.apply(stamp(1, 0), 0, nil)
+		if before := l.version; len(entry) > 0 {
+			if _, err := l.Apply(0, entry); err != nil && l.version != before {
+				t.Error("a refused entry took a version")
+			}
+		}
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	l := newFixture(f)
+	l.apply(stamp(1, 0), 0, nil)
+	l.apply(stamp(1, 1), 1, nil)
+	var saved bytes.Buffer
+	if err := l.Freeze().Save(&saved); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(saved.Bytes())
+	f.Fuzz(func(t *testing.T, image []byte) { _ = newFixture(t).Load(0, bytes.NewReader(image)) })
+}
+
+// FuzzPublish takes a trainer's bytes all the way: what is accepted must be read back as it was sent.
+func FuzzPublish(f *testing.F) {
+	f.Add(uint8(row.FP16), uint8(2), []byte{1, 2}, []byte{3}, []byte{1, 0, 2, 0, 3, 0, 4, 0}, []byte{})
+	f.Add(uint8(row.FP32), uint8(0), []byte{1}, []byte{}, []byte{1, 0, 2, 0}, []byte{7})
+	f.Fuzz(func(t *testing.T, format, dimension uint8, ids, deletes, values, importance []byte) {
+		formats := []row.Format{row.FP32, row.FP16, row.BF16, row.Int8}
+		b := batch.Batch{Table: row.NewTable("items", formats[format%4], int(dimension)), Values: values}
+		for _, id := range ids {
+			b.IDs = append(b.IDs, uint64(id))
+		}
+		for _, id := range deletes {
+			b.Deletes = append(b.Deletes, uint64(id))
+		}
+		for _, top := range importance {
+			b.Importance = append(b.Importance, math.Float32frombits(uint32(top)*0x01010101))
+		}
+		entry, err := Publish(noon, Stamp{}, b, shape, 0)
+		if err != nil || !b.Table.Valid() {
+			return
+		}
+		l := newFixture(t)
+		if _, err := l.Apply(0, entry); err != nil {
+			t.Fatalf("a batch that passed its checks was refused in the log: %v", err)
+		}
+		for i := range b.Len() {
+			l.View().Read(b.Table, []row.Key{b.Table.Key(b.ID(i))}, func(_ int, got row.Row) {
+				if !bytes.Equal(got.Value, b.Value(i)) {
+					t.Errorf("id %d was sent as %x, and is %x", b.ID(i), b.Value(i), got.Value)
+				}
+			})
+		}
+	})
+}

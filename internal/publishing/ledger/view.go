@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// View reads a ledger from any goroutine, until the ledger is next reset, loaded or dropped.
+type View struct {
+	ledger      *Ledger
+	incarnation int
+}
+
+// View may be called at any time.
+func (l *Ledger) View() View {
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	return View{l, l.incarnation}
+}
+
+// Read calls found with the applied state of each key, whose value is good only
+// during that call. It reports false if the view has ended, or a key is another group's.
+func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	for n, key := range keys {
+		i, ok := l.copyOf(partition.Of(key, l.shape.Partitions))
+		if !ok || v.incarnation != l.incarnation {
+			return false
+		}
+		l.copies[i].Read(table, keys[n:n+1], func(_ int, r row.Row) { found(n, r) })
+	}
+	return true
+}
+
+// Use lends the copy of a partition. It reports false if the view has ended, or the partition is another group's.
+func (v View) Use(p partition.ID, use func(*replica.Copy)) bool {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	i, ok := l.copyOf(p)
+	if ok = ok && v.incarnation == l.incarnation; ok {
+		use(l.copies[i])
+	}
+	return ok
+}

@@ -1,0 +1,210 @@
+// Package wal is the one log that all Raft groups of a node share, so that one
+// fsync serves them all.
+//
+// The log is a run of numbered segment files, and a segment a run of frames:
+//
+//	frame:     | header | directory | the entries' data, end to end |
+//	header:    | magic | directory's length and CRC | data's length | CRC of these and of the frame's place |
+//	directory: for each write its group, state and charter, and for each entry its index, term, type, length and CRC
+//
+// A frame is written only after the one before it was fsynced. So a bad frame
+// with nothing good after it may be a torn write, and any other is damage.
+package wal
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// State is Raft's hard state.
+type State struct{ Term, Vote, Commit uint64 }
+
+// Write is one group's change to the log.
+type Write struct {
+	Group int
+	// Charter, unless nil, drops all the group's entries and says, in the
+	// caller's own format, what its log now starts from.
+	Charter []byte
+	State   State
+	// Entries replace any from the first one's index onward.
+	Entries []*raftpb.Entry
+}
+
+// Entry describes a stored entry. Read returns its data.
+type Entry struct {
+	Index, Term uint64
+	Type        raftpb.EntryType
+	Length      uint32
+	Segment     uint64
+	offset      int64
+	checksum    uint32
+}
+
+// Log is an open log. Append, Rotate and Close must take turns. Read and Trim
+// may run beside them.
+type Log struct {
+	folder disk.FS
+	// latest is each group's state and charter, with which every segment opens.
+	latest    map[int]record
+	buffer    *bufio.Writer
+	directory []byte
+	segment   uint64
+	size      int64
+	// err is final: after a failed write or fsync nobody knows what the disk holds.
+	err error
+
+	mu    sync.Mutex
+	files map[uint64]disk.File
+}
+
+// Append stores the writes, all or none, and returns once they are durable.
+// It describes each write's entries.
+func (l *Log) Append(writes []Write) ([][]Entry, error) {
+	records := make([]record, len(writes))
+	stored := make([][]Entry, len(writes))
+	var data [][]byte
+	for i, w := range writes {
+		for _, e := range w.Entries {
+			data = append(data, e.Data)
+			stored[i] = append(stored[i], Entry{
+				Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data),
+			})
+		}
+		records[i] = record{group: w.Group, charter: w.Charter, state: w.State, entries: stored[i]}
+		if w.Charter != nil {
+			records[i].action = newCharter
+		}
+		l.remember(records[i])
+	}
+	return stored, l.writeFrame(records, data)
+}
+
+func (l *Log) remember(r record) {
+	if r.action == keepCharter {
+		r.charter = l.latest[r.group].charter
+	}
+	l.latest[r.group] = record{group: r.group, action: repeatCharter, charter: r.charter, state: r.state}
+}
+
+func (l *Log) writeFrame(records []record, data [][]byte) error {
+	if l.err != nil {
+		return l.err
+	}
+	front := append(l.directory[:0], make([]byte, headerBytes)...)
+	for _, r := range records {
+		front = r.appendTo(front)
+	}
+	l.directory = front
+	start := l.size + int64(len(front))
+	end := locate(records, l.segment, start)
+	header{
+		directoryBytes:    uint32(len(front) - headerBytes),
+		directoryChecksum: checksum(front[headerBytes:]),
+		dataBytes:         uint64(end - start),
+	}.put(front, l.segment, l.size)
+	l.size = end
+
+	_, _ = l.buffer.Write(front) // Flush reports any error
+	for _, piece := range data {
+		_, _ = l.buffer.Write(piece)
+	}
+	if err := l.buffer.Flush(); err != nil {
+		return l.fail(err)
+	}
+	return l.fail(l.file(l.segment).Sync())
+}
+
+func (l *Log) fail(err error) error {
+	if err != nil {
+		l.err = fmt.Errorf("write %s in %s: %w", segmentName(l.segment), l.folder, err)
+	}
+	return l.err
+}
+
+// Rotate starts a new segment, and returns its number.
+func (l *Log) Rotate() (uint64, error) {
+	if l.err != nil {
+		return 0, l.err
+	}
+	l.segment, l.size = l.segment+1, 0
+	file, err := l.folder.Create(segmentName(l.segment))
+	if err != nil {
+		return 0, l.fail(err)
+	}
+	l.mu.Lock()
+	l.files[l.segment] = file
+	l.mu.Unlock()
+	l.buffer.Reset(file)
+	var records []record
+	for _, group := range slices.Sorted(maps.Keys(l.latest)) {
+		records = append(records, l.latest[group])
+	}
+	if err := l.writeFrame(records, nil); err != nil {
+		return 0, err
+	}
+	return l.segment, l.fail(l.folder.SyncFolder())
+}
+
+// Read returns an entry's data, or disk.ErrDamaged.
+func (l *Log) Read(e Entry) ([]byte, error) {
+	if e.Length == 0 {
+		return nil, nil
+	}
+	data := make([]byte, e.Length)
+	if _, err := l.file(e.Segment).ReadAt(data, e.offset); err != nil {
+		return nil, fmt.Errorf("read %s in %s: %w", segmentName(e.Segment), l.folder, err)
+	}
+	if checksum(data) != e.checksum {
+		return nil, fmt.Errorf("%s in %s is %w at byte %d", segmentName(e.Segment), l.folder, disk.ErrDamaged, e.offset)
+	}
+	return data, nil
+}
+
+// Trim deletes the segments before the given one, whose entries must not be read again.
+func (l *Log) Trim(keep uint64) error {
+	l.mu.Lock()
+	segments := slices.Sorted(maps.Keys(l.files))
+	l.mu.Unlock()
+	for _, segment := range segments {
+		if segment >= keep {
+			break
+		}
+		l.mu.Lock()
+		file := l.files[segment]
+		delete(l.files, segment)
+		l.mu.Unlock()
+		// One at a time, oldest first, so that a crash leaves no hole.
+		if err := errors.Join(file.Close(), l.folder.Remove(segmentName(segment)), l.folder.SyncFolder()); err != nil {
+			return fmt.Errorf("delete %s in %s: %w", segmentName(segment), l.folder, err)
+		}
+	}
+	return nil
+}
+
+// Close ends the log with an empty frame, so that damage to the last real one
+// cannot be taken for a torn write.
+func (l *Log) Close() error { return errors.Join(l.writeFrame(nil, nil), l.closeFiles()) }
+
+func (l *Log) closeFiles() (err error) {
+	for _, file := range l.files {
+		err = errors.Join(err, file.Close())
+	}
+	clear(l.files)
+	return err
+}
+
+func (l *Log) file(segment uint64) disk.File {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.files[segment]
+}
+
+func segmentName(segment uint64) string { return fmt.Sprintf("%s%012d", segmentPrefix, segment) }

@@ -1,0 +1,177 @@
+package rowset
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// An image is a set's saved form, in little-endian words and values. Whatever carries
+// it, a checkpoint or a Raft snapshot, checks it for damage.
+//
+//	| frontier | run ... | drop ... | 0 | horizon |
+//	run: | table | count | row ... |
+//	row: | key | version | 4 bytes: length, 0 if deleted | value |
+//	drop: | table | dropMark | version |
+
+// dropMark stands where a run has its count.
+const dropMark = 1<<64 - 1
+
+// runBytes is about how much is copied under the lock at a time.
+const runBytes = 32 << 10
+
+var errRetired = errors.New("the partition was replaced while it was being saved")
+
+// Save writes an image, holding lock only for moments. Rows may change
+// meanwhile. That is harmless, because the image claims only the frontier
+// that the set had at the start, which Save returns.
+func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
+	lock.Lock()
+	frontier, tables := s.Frontier, s.tables
+	lock.Unlock()
+	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(frontier))); err != nil {
+		return 0, err
+	}
+	for _, table := range tables {
+		if err := s.saveTable(w, lock, table); err != nil {
+			return 0, err
+		}
+	}
+	lock.Lock()
+	end, retired := s.ending(frontier), s.retired
+	lock.Unlock()
+	if retired {
+		return 0, errRetired
+	}
+	_, err := w.Write(end)
+	return frontier, err
+}
+
+// ending has the drops. They come last, because one may have taken rows away while the runs were written.
+func (s *Set) ending(frontier row.Version) (end []byte) {
+	var words []uint64
+	for _, table := range s.tables {
+		if table.Dropped != 0 {
+			words = append(words, uint64(table.ID()), dropMark, uint64(table.Dropped))
+		}
+	}
+	for _, word := range append(words, 0, uint64(min(s.Horizon, frontier))) {
+		end = binary.LittleEndian.AppendUint64(end, word)
+	}
+	return end
+}
+
+func (s *Set) saveTable(w io.Writer, lock sync.Locker, table *Table) error {
+	var run []byte
+	for next, more := row.Key(0), true; more; {
+		lock.Lock()
+		run, next, more = appendRun(run[:0], table, next)
+		lock.Unlock()
+		if _, err := w.Write(run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendRun(run []byte, table *Table, first row.Key) (_ []byte, next row.Key, more bool) {
+	run = binary.LittleEndian.AppendUint64(run, uint64(table.ID()))
+	run = binary.LittleEndian.AppendUint64(run, 0)
+	count := uint64(0)
+	for slot := range table.Scan(first, ^row.Key(0)) {
+		r := table.Row(slot)
+		if len(run) >= runBytes {
+			next, more = r.Key, true
+			break
+		}
+		run = binary.LittleEndian.AppendUint64(run, uint64(r.Key))
+		run = binary.LittleEndian.AppendUint64(run, uint64(r.Version))
+		run = binary.LittleEndian.AppendUint32(run, uint32(len(r.Value)))
+		run = append(run, r.Value...)
+		count++
+	}
+	binary.LittleEndian.PutUint64(run[8:], count)
+	return run, next, more
+}
+
+// Load reads an image into a new set, and leaves what follows it in r.
+func Load(r io.Reader) (*Set, error) {
+	in := loader{reader: r, set: New()}
+	if err := in.load(); err != nil {
+		in.set.Close()
+		return nil, fmt.Errorf("read a partition's image: %w", err)
+	}
+	return in.set, nil
+}
+
+type loader struct {
+	reader io.Reader
+	set    *Set
+	buffer []byte
+	// err is the first failure. After it, reads return zeros.
+	err error
+}
+
+func (l *loader) load() error {
+	l.set.Frontier = row.Version(l.word())
+	for id := row.Table(l.word()); id != 0; id = row.Table(l.word()) {
+		if !id.Valid() {
+			return fmt.Errorf("%v is not a table", id)
+		}
+		table, count := l.set.Table(id), l.word()
+		if count == dropMark {
+			table.Dropped = max(table.Dropped, row.Version(l.word()))
+			table.RemoveUpTo(table.Dropped)
+			continue
+		}
+		for ; count > 0 && l.err == nil; count-- {
+			l.loadRow(table)
+		}
+	}
+	l.set.Horizon = row.Version(l.word())
+	if l.err != nil {
+		return l.err
+	}
+	if l.set.Horizon > l.set.Frontier {
+		return errors.New("its horizon is above its frontier")
+	}
+	return nil
+}
+
+func (l *loader) loadRow(table *Table) {
+	key, version := row.Key(l.word()), row.Version(l.word())
+	length := int(binary.LittleEndian.Uint32(l.bytes(4)))
+	if l.err != nil {
+		return
+	}
+	if _, twice := table.Find(key); twice || length != 0 && !table.ID().Fits(length) {
+		l.err = fmt.Errorf("row %x of table %v is malformed", key, table.ID())
+		return
+	}
+	var value []byte
+	if length > 0 {
+		value = l.bytes(length)
+	}
+	table.Set(table.Insert(key), version, value)
+}
+
+func (l *loader) word() uint64 { return binary.LittleEndian.Uint64(l.bytes(8)) }
+
+func (l *loader) bytes(n int) []byte {
+	if cap(l.buffer) < n {
+		l.buffer = make([]byte, n)
+	}
+	if l.err == nil {
+		if _, l.err = io.ReadFull(l.reader, l.buffer[:n]); l.err == io.EOF {
+			l.err = io.ErrUnexpectedEOF
+		}
+	}
+	if l.err != nil {
+		clear(l.buffer[:n])
+	}
+	return l.buffer[:n]
+}

@@ -1,0 +1,91 @@
+// Package rowset holds one copy of one partition: its tables, and what it can
+// claim about them. It does no locking.
+package rowset
+
+import (
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Set is a partition's rows.
+//
+// Invariants: Horizon <= Frontier, and neither ever falls.
+type Set struct {
+	// Frontier: the set holds every change up to this version, and maybe newer ones.
+	Frontier row.Version
+	// Horizon: a row that was deleted at or below this version may have left no tombstone.
+	Horizon row.Version
+
+	tables  []*Table
+	byID    map[row.Table]*Table
+	retired bool
+}
+
+// Table is a table with its number within the set. Numbers are dense and never change.
+type Table struct {
+	*store.Table
+	Number uint32
+	// Dropped is the last version at which all its rows were deleted, or zero. It stands
+	// for a tombstone of every key. Invariant: each row of the table is newer.
+	Dropped row.Version
+}
+
+// New returns an empty set.
+func New() *Set { return &Set{byID: map[row.Table]*Table{}} }
+
+// Table returns a table, adding it if it is new.
+func (s *Set) Table(id row.Table) *Table {
+	table := s.byID[id]
+	if table == nil {
+		table = &Table{Table: store.NewTable(id), Number: uint32(len(s.tables))}
+		s.tables = append(s.tables, table)
+		s.byID[id] = table
+	}
+	return table
+}
+
+// Existing returns a table, or nil. Unlike Table it changes nothing.
+func (s *Set) Existing(id row.Table) *Table { return s.byID[id] }
+
+// Tables lists the tables by number.
+func (s *Set) Tables() []*Table { return s.tables }
+
+// Get returns the Answer for a key. The table may be nil.
+func (s *Set) Get(table *Table, key row.Key) row.Row {
+	found := row.Row{Key: key}
+	if table != nil {
+		found.Version = table.Dropped
+		if slot, present := table.Find(key); present {
+			found = table.Row(slot)
+		}
+	}
+	return s.Answer(found)
+}
+
+// Answer returns a stored row as a reader sees it. A row that is not found has
+// a version too: the newest as of which it is known not to exist. That does
+// not fall when the tombstone is dropped, nor when an older disk brings it back.
+func (s *Set) Answer(stored row.Row) row.Row {
+	if stored.Deleted() {
+		stored.Version = max(stored.Version, s.Frontier)
+	}
+	return stored
+}
+
+// Size returns the number of rows and of tombstones, and the memory that they occupy.
+func (s *Set) Size() (rows, tombstones int, bytes int64) {
+	for _, table := range s.tables {
+		rows += table.Len() - table.Tombstones()
+		tombstones += table.Tombstones()
+		bytes += table.Bytes()
+	}
+	return rows, tombstones, bytes
+}
+
+// Close frees the rows and leaves the set empty. It makes a Save in progress fail.
+func (s *Set) Close() {
+	for _, table := range s.tables {
+		table.Close()
+	}
+	*s = Set{byID: map[row.Table]*Table{}, retired: true}
+}

@@ -1,0 +1,203 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+)
+
+const (
+	// splitAt is how many keys a segment holds before it splits. It bounds
+	// the longest pause of an insert, whatever the size of the table.
+	splitAt = 2048
+	// maxDepth bounds the directory, which a cluster of chosen keys would
+	// otherwise double without end. At this depth segments just grow.
+	maxDepth = 19
+	// scanAhead is how many entries ahead a scan asks for records.
+	scanAhead = 8
+)
+
+// index maps keys to slots, in key order. It is extendible hashing with the
+// key as its own hash: the leading bits pick a segment, and the next bits a
+// place in it.
+//
+// One flat ordered table would not do. A first load arrives in key order, so
+// each stage of it would crowd one corner of a table sized for the keys so far.
+type index struct {
+	records *Slab
+	// directory has 1<<depth elements. A segment of depth d fills
+	// 1<<(depth-d) adjacent ones.
+	directory []*segment
+	depth     uint8
+	count     int
+	bytes     int64
+	// changes counts inserts and removals, so that a scan can tell that its
+	// position is out of date.
+	changes uint64
+}
+
+func newIndex(records *Slab) index {
+	return index{records: records, directory: []*segment{{}}}
+}
+
+func (x *index) key(slot Slot) row.Key {
+	return row.Key(binary.LittleEndian.Uint64(x.records.At(uint32(slot))))
+}
+
+func (x *index) place(key row.Key) int { return int(uint64(key) >> (64 - x.depth)) }
+
+// seek returns the position of key in its segment, or where it would go.
+func (x *index) seek(key row.Key) (s *segment, position int, found bool) {
+	s = x.directory[x.place(key)]
+	prefix := prefixOf(key)
+	position = s.search(prefix)
+	for ; s.holds(position, prefix); position++ {
+		if held := x.key(s.entries[position].slot()); held >= key {
+			return s, position, held == key
+		}
+	}
+	return s, position, false
+}
+
+func (x *index) find(key row.Key) (Slot, bool) {
+	s, position, found := x.seek(key)
+	if !found {
+		return 0, false
+	}
+	return s.entries[position].slot(), true
+}
+
+func (x *index) prefetch(key row.Key) {
+	if s := x.directory[x.place(key)]; s.count > 0 {
+		prefetch.Value(&s.entries[s.home(prefixOf(key))])
+	}
+}
+
+// guess returns the slot of key, or of a key just after it, without a look at any record. It is rarely wrong.
+func (x *index) guess(key row.Key) (Slot, bool) {
+	const near = 8
+	s := x.directory[x.place(key)]
+	position := s.search(prefixOf(key))
+	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
+		if e != vacant {
+			return e.slot(), true
+		}
+	}
+	return 0, false
+}
+
+// tellingBits looks at a neighbour's record only if the two share a whole prefix.
+func (x *index) tellingBits(key row.Key) int {
+	s, position, _ := x.seek(key)
+	length := int(s.depth) // enough for the keys of other segments
+	for _, step := range [...]int{-1, +1} {
+		at := position + step
+		for at >= 0 && at < len(s.entries) && s.entries[at] == vacant {
+			at += step
+		}
+		if at < 0 || at == len(s.entries) {
+			continue
+		}
+		neighbour := row.Key(s.entries[at].prefix()) << 32
+		if s.entries[at].prefix() == prefixOf(key) {
+			neighbour = x.key(s.entries[at].slot())
+		}
+		length = max(length, bits.LeadingZeros64(uint64(key^neighbour))+1)
+	}
+	return length
+}
+
+func (x *index) insert(key row.Key, slot Slot) {
+	x.makeRoom(key)
+	s, position, found := x.seek(key)
+	if found {
+		panic("store: a key was inserted twice")
+	}
+	before := s.bytes()
+	s.insert(position, newEntry(key, slot))
+	x.bytes += s.bytes() - before
+	x.count++
+	x.changes++
+}
+
+func (x *index) remove(key row.Key) {
+	s, position, _ := x.seek(key)
+	s.remove(position)
+	x.count--
+	x.changes++
+}
+
+// makeRoom splits or enlarges the segment of key until it can take one more.
+func (x *index) makeRoom(key row.Key) {
+	for {
+		s := x.directory[x.place(key)]
+		switch {
+		case s.count >= splitAt && s.depth < maxDepth:
+			x.split(s, key)
+		case s.full():
+			x.bytes -= s.bytes()
+			*s = *newSegment(s.depth, s.entries)
+			x.bytes += s.bytes()
+		default:
+			return
+		}
+	}
+}
+
+// split replaces s, which covers key, by its two halves.
+func (x *index) split(s *segment, key row.Key) {
+	if s.depth == x.depth {
+		doubled := make([]*segment, 2*len(x.directory))
+		for i := range doubled {
+			doubled[i] = x.directory[i/2]
+		}
+		x.bytes += 8 * int64(len(x.directory))
+		x.directory = doubled
+		x.depth++
+	}
+	low, high := s.halves()
+	x.bytes += low.bytes() + high.bytes() - s.bytes()
+	span := 1 << (x.depth - s.depth)
+	start := x.place(key) &^ (span - 1)
+	for i := range span / 2 {
+		x.directory[start+i], x.directory[start+span/2+i] = low, high
+	}
+}
+
+func (x *index) scan(first, last row.Key, yield func(Slot) bool) {
+	for more := first <= last; more; {
+		first, more = x.scanSegment(first, last, yield)
+	}
+}
+
+// scanSegment yields from first until the range or the segment ends, or until
+// yield changes the index. It returns the key to go on from, if any.
+func (x *index) scanSegment(first, last row.Key, yield func(Slot) bool) (next row.Key, more bool) {
+	s, position, _ := x.seek(first)
+	changes := x.changes
+	for end := s.home(prefixOf(last)); position < len(s.entries); position++ {
+		e := s.entries[position]
+		if e == vacant {
+			if position >= end && last <= s.lastKey(first) {
+				return 0, false // no key up to last lies past a gap after its home
+			}
+			continue
+		}
+		if e.prefix() > prefixOf(last) {
+			return 0, false
+		}
+		if ahead := s.entries[min(position+scanAhead, len(s.entries)-1)]; ahead != vacant && ahead.prefix() <= prefixOf(last) {
+			x.records.Prefetch(uint32(ahead.slot()), true)
+		}
+		key := x.key(e.slot())
+		if key > last || !yield(e.slot()) {
+			return 0, false
+		}
+		if x.changes != changes {
+			return key + 1, key < last
+		}
+	}
+	return s.lastKey(first) + 1, s.lastKey(first) < last
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// entry is a key's leading 32 bits, then its slot. With the prefix at hand,
+// probing, moving and splitting need not touch a record.
+type entry uint64
+
+// vacant is no entry. It sorts after all others, and no slab reaches its slot.
+const vacant entry = math.MaxUint64
+
+func prefixOf(key row.Key) uint32           { return uint32(key >> 32) }
+func newEntry(key row.Key, slot Slot) entry { return entry(prefixOf(key))<<32 | entry(slot) }
+func (e entry) prefix() uint32              { return uint32(e >> 32) }
+func (e entry) slot() Slot                  { return Slot(e) }
+
+// A segment is kept between these shares of its homes, in percent. Growing in
+// small steps keeps the index near ten bytes a row at every size.
+const (
+	rebuiltLoad = 78
+	fullLoad    = 88
+)
+
+// tail is the room after the last home for the entries that are pushed past it.
+const tail = 32
+
+// segment is an open-addressed table, with linear probing, of the keys that
+// share their first depth bits. A key's home rises with the key, and:
+//
+//  1. entries are in ascending order of key;
+//  2. an entry is at or after its home, with no vacancy in between.
+//
+// Probes do not wrap around: entries runs on past the last home as needed.
+type segment struct {
+	entries []entry
+	homes   uint32
+	count   int32
+	depth   uint8
+}
+
+// newSegment lays out the entries of from, which are in order, with room to spare.
+func newSegment(depth uint8, from []entry) *segment {
+	s := &segment{depth: depth}
+	for _, e := range from {
+		if e != vacant {
+			s.count++
+		}
+	}
+	// The allocator rounds the size up. All of that but a short tail becomes homes.
+	s.entries = slices.Grow(s.entries, int(s.count)*100/rebuiltLoad+4)
+	s.homes = uint32(cap(s.entries) - min(cap(s.entries)/16, tail))
+	for _, e := range from {
+		if e != vacant {
+			s.pad(s.home(e.prefix()))
+			s.entries = append(s.entries, e)
+		}
+	}
+	s.pad(int(s.homes))
+	return s
+}
+
+func (s *segment) pad(length int) {
+	for len(s.entries) < length {
+		s.entries = append(s.entries, vacant)
+	}
+}
+
+func (s *segment) bytes() int64 { return 8 * int64(cap(s.entries)) }
+
+func (s *segment) full() bool { return int(s.count)*100 >= int(s.homes)*fullLoad }
+
+func (s *segment) home(prefix uint32) int {
+	return int(uint64(prefix<<s.depth) * uint64(s.homes) >> 32)
+}
+
+// lastKey returns the highest key that s covers, given any that it does.
+func (s *segment) lastKey(covered row.Key) row.Key { return covered | math.MaxUint64>>s.depth }
+
+func (s *segment) holds(position int, prefix uint32) bool {
+	return position < len(s.entries) && s.entries[position].prefix() == prefix && s.entries[position] != vacant
+}
+
+// search returns the first position, from the home of prefix on, that does not
+// hold a lower prefix. By the invariants no lower one follows it, so a long
+// run can be bisected.
+func (s *segment) search(prefix uint32) int {
+	const probes = 16
+	target, position := entry(prefix)<<32, s.home(prefix)
+	for end := min(position+probes, len(s.entries)); position < end; position++ {
+		if s.entries[position] >= target {
+			return position
+		}
+	}
+	skipped, _ := slices.BinarySearch(s.entries[position:], target)
+	return position + skipped
+}
+
+func (s *segment) insert(position int, e entry) {
+	run := slices.Index(s.entries[position:], vacant)
+	if run < 0 {
+		run = len(s.entries) - position
+		s.entries = append(s.entries, vacant)
+	}
+	copy(s.entries[position+1:], s.entries[position:position+run])
+	s.entries[position] = e
+	s.count++
+}
+
+// remove closes the gap by moving back the entries that were pushed past it.
+func (s *segment) remove(position int) {
+	for ; position+1 < len(s.entries); position++ {
+		next := s.entries[position+1]
+		if next == vacant || s.home(next.prefix()) > position {
+			break
+		}
+		s.entries[position] = next
+	}
+	s.entries[position] = vacant
+	s.count--
+}
+
+// halves divides the entries by the first bit that they need not share.
+func (s *segment) halves() (low, high *segment) {
+	middle := slices.IndexFunc(s.entries, func(e entry) bool { return e != vacant && e<<s.depth>>63 == 1 })
+	if middle < 0 {
+		middle = len(s.entries)
+	}
+	return newSegment(s.depth+1, s.entries[:middle]), newSegment(s.depth+1, s.entries[middle:])
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+)
+
+const (
+	// heapChunk is the largest chunk taken from the Go heap, so that a table
+	// of a few rows costs neither a page nor a mapping.
+	heapChunk = 4 << 10
+	// minMapping is the least address space reserved at once. Pages cost
+	// nothing until they are written, and mappings are limited: a node has at
+	// most one for each slab, and one more for each minMapping bytes of rows.
+	minMapping = 32 << 20
+	// noRecord ends the list of free records.
+	noRecord = math.MaxUint32
+	// linkBytes is the room that a free record needs to name the next.
+	linkBytes = 4
+)
+
+// Slab hands out records of one width, numbered densely from zero. A record
+// never moves. All but the first few lie outside the Go heap, where the
+// collector neither scans them nor keeps as much again in headroom.
+type Slab struct {
+	width, stride int
+	// chunks[c] holds the records whose number is c bits long.
+	chunks   [][]byte
+	mappings [][]byte
+	// marks[c] is how things stood once chunks[c] had been made.
+	marks []mark
+	// spare is what no chunk uses yet of the last mapping.
+	spare []byte
+	// gathered is where the last mapping's huge pages end.
+	gathered int
+	// issued is how many numbers were ever handed out.
+	issued   uint32
+	nextFree uint32
+}
+
+type mark struct {
+	mappings int
+	spare    []byte
+}
+
+// NewSlab returns an empty slab. Close returns its memory.
+func NewSlab(width int) *Slab {
+	return &Slab{width: width, stride: max(width, linkBytes), nextFree: noRecord}
+}
+
+// Allocate returns the number of a record of zeros.
+func (s *Slab) Allocate() uint32 {
+	if number := s.nextFree; number != noRecord {
+		record := s.record(number)
+		s.nextFree = binary.LittleEndian.Uint32(record)
+		clear(record)
+		return number
+	}
+	if s.issued == noRecord {
+		panic("store: 2^32 rows of one table in one partition; the cluster needs more partitions")
+	}
+	if bits.Len32(s.issued) == len(s.chunks) {
+		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
+		s.marks = append(s.marks, mark{len(s.mappings), s.spare})
+	}
+	s.issued++
+	s.gather()
+	return s.issued - 1
+}
+
+// gather makes a huge page of each stretch of a mapping once it is full, which
+// spares a lookup a walk of the page tables. Asking for huge pages from the start
+// would waste the rest of each mapping's last one.
+func (s *Slab) gather() {
+	if len(s.mappings) == 0 {
+		return
+	}
+	mapping := s.mappings[len(s.mappings)-1]
+	for filled := s.filled(); s.gathered+hugePage <= filled; s.gathered += hugePage {
+		makeHuge(mapping[s.gathered:][:hugePage])
+	}
+}
+
+// filled returns how many bytes of the last mapping hold records.
+func (s *Slab) filled() int {
+	unissued := (1<<(len(s.chunks)-1) - int(s.issued)) * s.stride
+	return len(s.mappings[len(s.mappings)-1]) - len(s.spare) - unissued
+}
+
+// Len returns a number above that of every record.
+func (s *Slab) Len() uint32 { return s.issued }
+
+// Truncate forgets the records from end on, and returns their memory. Free must never have been called.
+func (s *Slab) Truncate(end uint32) {
+	if end == 0 {
+		s.Close()
+		return
+	}
+	chunks := bits.Len32(end-1) + 1
+	last := s.marks[chunks-1]
+	for _, mapping := range s.mappings[last.mappings:] {
+		unmap(mapping)
+	}
+	s.chunks, s.marks, s.issued = s.chunks[:chunks], s.marks[:chunks], end
+	s.mappings, s.spare = s.mappings[:last.mappings], last.spare
+	if len(s.mappings) == 0 {
+		clear(s.chunks[chunks-1][(int(end)-1<<(chunks-1)>>1)*s.stride:])
+		return
+	}
+	mapping, filled := s.mappings[len(s.mappings)-1], s.filled()
+	zeroFrom(mapping, filled)
+	first := toHugePage(mapping)
+	s.gathered = first + max(filled-first, 0)/hugePage*hugePage
+}
+
+// Free makes a record available to Allocate. Its memory stays with the slab.
+func (s *Slab) Free(number uint32) {
+	binary.LittleEndian.PutUint32(s.record(number), s.nextFree)
+	s.nextFree = number
+}
+
+// At returns an allocated record.
+func (s *Slab) At(number uint32) []byte { return s.record(number)[:s.width:s.width] }
+
+// Bytes returns the memory that the slab occupies: that of the most records it has held.
+func (s *Slab) Bytes() int64 { return int64(s.issued) * int64(s.stride) }
+
+// Close empties the slab. No record may be used afterwards.
+func (s *Slab) Close() {
+	for _, mapping := range s.mappings {
+		unmap(mapping)
+	}
+	*s = *NewSlab(s.width)
+}
+
+func (s *Slab) record(number uint32) []byte {
+	chunk := bits.Len32(number)
+	offset := (int(number) - 1<<chunk>>1) * s.stride
+	return s.chunks[chunk][offset : offset+s.stride]
+}
+
+// Prefetch asks for a record's first bytes, or for the whole of it.
+func (s *Slab) Prefetch(number uint32, whole bool) {
+	if record := s.record(number); whole {
+		prefetch.Bytes(record)
+	} else {
+		prefetch.Bytes(record[:min(len(record), valueOffset)])
+	}
+}
+
+func (s *Slab) reserve(size int) []byte {
+	if size <= heapChunk {
+		return make([]byte, size)
+	}
+	if size > len(s.spare) {
+		s.spare = mapZeros(max(size, minMapping))
+		s.gathered = toHugePage(s.spare)
+		s.mappings = append(s.mappings, s.spare)
+	}
+	chunk := s.spare[:size]
+	s.spare = s.spare[size:]
+	return chunk
+}

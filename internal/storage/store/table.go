@@ -1,0 +1,212 @@
+// Package store holds one table's rows in one partition, in memory.
+//
+// Rows live in a slab, outside the Go heap, as fixed-width records:
+//
+//	| 8 bytes: key | 8 bytes: version | value |
+//
+// An index of about ten bytes a row finds them by key and lists them in key order.
+//
+// Nothing here locks. Reads may run together; a write must run alone.
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+)
+
+const (
+	versionOffset = 8
+	valueOffset   = 16
+)
+
+// Slot is where a row lives. Slots are dense from zero, so they can index
+// other state about a row. A row keeps its slot until Remove frees it for reuse.
+type Slot uint32
+
+// Table is a set of rows, tombstones included.
+type Table struct {
+	id      row.Table
+	records Slab
+	index   index
+	// live has a bit for each slot, set if the row has a value.
+	live       []uint64
+	tombstones int
+	// newest is at or above the version of every row.
+	newest row.Version
+	// layers holds a dense table's values, by slot. They are replaced and
+	// never written to, so a reader may keep one after it lets go of its lock.
+	layers     [][]byte
+	layerBytes int64
+}
+
+// NewTable returns an empty table. Close returns its memory.
+func NewTable(id row.Table) *Table {
+	t := &Table{id: id, records: *NewSlab(valueOffset + id.Width())}
+	t.index = newIndex(&t.records)
+	return t
+}
+
+// ID returns which table this is.
+func (t *Table) ID() row.Table { return t.id }
+
+// Len returns the number of rows, tombstones included.
+func (t *Table) Len() int { return t.index.count }
+
+// Tombstones returns the number of rows that have no value.
+func (t *Table) Tombstones() int { return t.tombstones }
+
+// Bytes returns the memory that the table occupies.
+func (t *Table) Bytes() int64 {
+	return t.records.Bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live))
+}
+
+// Close empties the table. No value of a fixed-width row may be used afterwards.
+func (t *Table) Close() {
+	t.records.Close()
+	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records)}
+}
+
+// Find returns the slot of the row with that key.
+func (t *Table) Find(key row.Key) (Slot, bool) { return t.index.find(key) }
+
+// Prefetch starts to move the rows of a batch into the processor's cache, so
+// that the calls to Find and Row that follow wait for memory once, not each in
+// turn. It pays best for a few dozen keys at a time.
+func (t *Table) Prefetch(keys []row.Key) {
+	for _, slot := range t.Guess(make([]Slot, 0, prefetch.Batch), keys) {
+		t.PrefetchRow(slot, true)
+	}
+}
+
+// Guess appends the likely slots of a batch of keys, or of the rows that follow them. It looks at no row.
+func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
+	for _, key := range keys {
+		t.index.prefetch(key)
+	}
+	for _, key := range keys {
+		if slot, ok := t.index.guess(key); ok {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// PrefetchIndex asks for the part of the index that holds a key.
+func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
+
+// PrefetchKey asks for the start of the row that a key is likely to have, and returns its slot.
+// It waits for the index, so call PrefetchIndex for the whole batch first.
+func (t *Table) PrefetchKey(key row.Key) (likely Slot, ok bool) {
+	if likely, ok = t.index.guess(key); ok {
+		t.PrefetchRow(likely, false)
+	}
+	return likely, ok
+}
+
+// PrefetchRow asks for a row's key and version, or for the whole of it.
+func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(slot), whole) }
+
+// TellingBits returns a number of leading bits in which a key that is present differs from all others.
+func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
+
+// Insert adds a tombstone of version zero. The key must be absent.
+func (t *Table) Insert(key row.Key) Slot {
+	slot := Slot(t.records.Allocate())
+	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
+	t.index.insert(key, slot)
+	if int(slot/64) == len(t.live) {
+		t.live = append(t.live, 0)
+	}
+	if t.id.Dense() && int(slot) == len(t.layers) {
+		t.layers = append(t.layers, nil)
+	}
+	t.tombstones++
+	return slot
+}
+
+// Set gives a row a version and a copy of value. A nil value makes it a
+// tombstone; any other must be of the table's width.
+func (t *Table) Set(slot Slot, version row.Version, value []byte) {
+	record := t.records.At(uint32(slot))
+	switch {
+	case t.id.Dense():
+		t.layerBytes += int64(len(value) - len(t.layers[slot]))
+		t.layers[slot] = slices.Clone(value)
+	case value == nil:
+	case len(value) == len(record)-valueOffset:
+		copy(record[valueOffset:], value)
+	default:
+		panic(fmt.Sprintf("store: a value of %d bytes in table %v", len(value), t.id))
+	}
+	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
+	t.setLive(slot, value != nil)
+	t.newest = max(t.newest, version)
+}
+
+// Row returns the row in a slot. The value of a fixed-width row is the store's
+// own memory: it is good until the next write to that slot.
+func (t *Table) Row(slot Slot) row.Row {
+	record := t.records.At(uint32(slot))
+	found := row.Row{
+		Key:     row.Key(binary.LittleEndian.Uint64(record)),
+		Version: row.Version(binary.LittleEndian.Uint64(record[versionOffset:])),
+	}
+	switch {
+	case t.id.Dense():
+		found.Value = t.layers[slot]
+	case t.isLive(slot):
+		found.Value = record[valueOffset:]
+	}
+	return found
+}
+
+// Remove forgets a row, leaving no tombstone.
+func (t *Table) Remove(slot Slot) {
+	t.Set(slot, 0, nil)
+	t.tombstones--
+	t.index.remove(t.index.key(slot))
+	t.records.Free(uint32(slot))
+}
+
+// RemoveUpTo forgets every row up to a version, and reports whether that was all
+// of them. If so it visits none, and returns their memory.
+func (t *Table) RemoveUpTo(version row.Version) (emptied bool) {
+	if t.newest <= version {
+		t.Close()
+		return true
+	}
+	for slot := range t.Scan(row.Range{}.Keys()) {
+		if t.Row(slot).Version <= version {
+			t.Remove(slot)
+		}
+	}
+	return false
+}
+
+// Scan lists the rows with first <= key <= last in ascending order of key, at
+// a cost in proportion to their number. The loop's body may change the table:
+// the scan goes on from the next higher key.
+func (t *Table) Scan(first, last row.Key) iter.Seq[Slot] {
+	return func(yield func(Slot) bool) { t.index.scan(first, last, yield) }
+}
+
+func (t *Table) isLive(slot Slot) bool {
+	return t.tombstones == 0 || t.live[slot/64]>>(slot%64)&1 == 1
+}
+
+func (t *Table) setLive(slot Slot, live bool) {
+	if live == t.isLive(slot) {
+		return
+	}
+	t.live[slot/64] ^= 1 << (slot % 64)
+	if live {
+		t.tombstones--
+	} else {
+		t.tombstones++
+	}
+}

@@ -1,0 +1,250 @@
+// Package local runs a whole cluster as processes on this machine, for the
+// demo and the end-to-end tests. It needs no privileges: all nodes listen on
+// loopback, and only their own budgets slow the links between them.
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/template"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+)
+
+// OriginSite is the name of the training site.
+const OriginSite = "training"
+
+// Plan says what to run.
+type Plan struct {
+	Binary string // the freshet command
+	Folder string // for the configuration, the logs and the data folders
+
+	Origins        int
+	Regions        []string // each gets two relays
+	Shards, Copies int      // hosts in each region: Copies of each of Shards
+	Budget         config.Rate
+	// Cuttable runs the regions' links through this process, for SetCut.
+	Cuttable bool
+	TLS      bool
+	// Settings is the configuration apart from its origin, regions and links.
+	Settings string
+}
+
+// Cluster is a running Plan. It is not safe for concurrent use.
+type Cluster struct {
+	ConfigPath string
+	Origins    []*Process
+	Relays     map[string][]*Process // by region
+	Hosts      []*Process
+
+	plan    Plan
+	budgets map[string]config.Rate // by region
+	wires   map[string][]*wire     // by region
+	all     []*Process
+	clients map[trust.Role]*trust.Credentials
+}
+
+// Start starts every node, and returns without waiting for any to be ready.
+func Start(plan Plan) (*Cluster, error) {
+	c := &Cluster{
+		ConfigPath: filepath.Join(plan.Folder, "freshet.yaml"),
+		Relays:     map[string][]*Process{},
+		plan:       plan,
+		budgets:    map[string]config.Rate{},
+		wires:      map[string][]*wire{},
+	}
+	if err := cmp.Or(c.layOut(), c.writeConfig(), c.Certify(), c.loadClients()); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	for _, process := range c.all {
+		if err := process.Start(); err != nil {
+			c.Stop()
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (c *Cluster) layOut() (failure error) {
+	node := func(role, name, region string, arguments ...string) *Process {
+		address, err := FreeAddress()
+		failure = errors.Join(failure, err)
+		data := filepath.Join(c.plan.Folder, name)
+		credentials := c.Credentials(trust.Role(role), name)
+		if role == "host" {
+			credentials = c.Credentials(trust.Host, region)
+		}
+		p := c.add(name, slices.Concat([]string{role, "--name", name, "--data", data, "--listen", address, "--tls", credentials}, arguments))
+		p.Address, p.Region, p.Data = address, region, data
+		return p
+	}
+	for i := range c.plan.Origins {
+		c.Origins = append(c.Origins, node("origin", fmt.Sprintf("origin-%d", i+1), "", "--config", c.ConfigPath))
+	}
+	for _, region := range c.plan.Regions {
+		c.budgets[region] = c.plan.Budget
+		configPath, err := c.wireUp(region)
+		failure = errors.Join(failure, err)
+		for i := range 2 {
+			relay := node("relay", fmt.Sprintf("%s-relay-%d", region, i+1), region, "--config", configPath)
+			c.Relays[region] = append(c.Relays[region], relay)
+		}
+		for i := range c.plan.Shards * c.plan.Copies {
+			shard := partition.Shard{Index: i % c.plan.Shards, Count: c.plan.Shards}
+			c.Hosts = append(c.Hosts, node("host", fmt.Sprintf("%s-host-%d", region, i+1), region,
+				"--region", region, "--shard", shard.String(), "--relay", c.Relays[region][i%2].Address))
+		}
+	}
+	return failure
+}
+
+func (c *Cluster) add(name string, arguments []string) *Process {
+	p := &Process{Name: name, binary: c.plan.Binary, arguments: arguments, logPath: filepath.Join(c.plan.Folder, name+".log")}
+	c.all = append(c.all, p)
+	return p
+}
+
+// AddOrigin lists one more origin node in the configuration, and starts it.
+func (c *Cluster) AddOrigin() (*Process, error) {
+	address, err := FreeAddress()
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("origin-%d", len(c.Origins)+1)
+	data := filepath.Join(c.plan.Folder, name)
+	p := c.add(name, []string{"origin", "--name", name, "--data", data, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Origin, name)})
+	p.Address, p.Data = address, data
+	c.Origins = append(c.Origins, p)
+	if err := cmp.Or(c.writeConfig(), c.Certify()); err != nil {
+		return nil, err
+	}
+	return p, p.Start()
+}
+
+// Run starts another freshet command as part of the cluster.
+func (c *Cluster) Run(name string, output io.Writer, arguments ...string) (*Process, error) {
+	p := c.add(name, arguments)
+	p.output = output
+	return p, p.Start()
+}
+
+var configTemplate = template.Must(template.New("").Parse(`{{.Settings}}
+origin:
+  site: {{.Site}}
+  nodes:{{range .Origins}}
+    - {name: {{.Name}}, address: "{{.Address}}"}{{end}}
+regions:{{range $region, $relays := .Relays}}
+  - name: {{$region}}
+    relays:{{range $relays}}
+      - {name: {{.Name}}, address: "{{.Address}}"}{{end}}{{end}}
+links:{{range $region, $budget := .Budgets}}
+  - {from: {{$.Site}}, to: {{$region}}, budget: {{$budget}}}{{end}}
+`))
+
+func (c *Cluster) writeConfig() error {
+	var text strings.Builder
+	if err := configTemplate.Execute(&text, map[string]any{
+		"Settings": c.plan.Settings, "Site": OriginSite, "Origins": c.Origins, "Relays": c.Relays, "Budgets": c.budgets,
+	}); err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.ConfigPath, []byte(text.String()), 0o600); err != nil {
+		return err
+	}
+	return c.SpreadConfig()
+}
+
+// SetBudget edits the configuration, and waits until the region's new budget is in force.
+func (c *Cluster) SetBudget(ctx context.Context, region string, budget config.Rate) error {
+	c.budgets[region] = budget
+	if err := c.writeConfig(); err != nil {
+		return err
+	}
+	return c.Await(ctx, func() error {
+		status, err := client.Status(ctx, Addresses(c.Origins), c.As(trust.Monitor))
+		for _, link := range status.GetLinks() {
+			if inForce := config.Rate(link.BudgetBitsPerSecond); link.To == region && inForce.String() != budget.String() {
+				return fmt.Errorf("the budget to %s is still %s", region, inForce)
+			}
+		}
+		return err
+	})
+}
+
+// AwaitReady waits until every host is ready, and the origin has heard so.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	return c.Await(ctx, func() error {
+		status, err := client.Status(ctx, Addresses(c.Origins), c.As(trust.Monitor))
+		for _, region := range status.GetRegions() {
+			if hosts := c.plan.Shards * c.plan.Copies; int(region.HostsReady) < hosts || region.RelaysUp < region.Relays {
+				return fmt.Errorf("%s has %d of %d relays up and %d of %d hosts ready: %v",
+					region.Name, region.RelaysUp, region.Relays, region.HostsReady, hosts, status.Warnings)
+			}
+		}
+		return err
+	})
+}
+
+// Await calls check until it returns nil. It gives up when ctx ends, or a process stops by itself.
+func (c *Cluster) Await(ctx context.Context, check func() error) error {
+	var last error // from before ctx ended, which makes any check fail
+	for {
+		err := check()
+		if stopped := c.Err(); stopped != nil || err == nil {
+			return stopped
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("%w: %w", ctx.Err(), last)
+		}
+	}
+}
+
+// Processes lists everything that the cluster has started.
+func (c *Cluster) Processes() []*Process { return c.all }
+
+// Err returns an error if some process stopped without being killed.
+func (c *Cluster) Err() error {
+	for _, process := range c.all {
+		if err := process.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Stop kills every process. The folder is the caller's to remove.
+func (c *Cluster) Stop() {
+	for _, process := range slices.Backward(c.all) {
+		process.Kill()
+	}
+	for _, wires := range c.wires {
+		for _, w := range wires {
+			w.close()
+		}
+	}
+}
+
+// Addresses lists where the processes listen.
+func Addresses(processes []*Process) []string {
+	addresses := make([]string, len(processes))
+	for i, process := range processes {
+		addresses[i] = process.Address
+	}
+	return addresses
+}

@@ -1,0 +1,135 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// contents is what an import's files hold.
+type contents struct {
+	sources []*source
+	// whole says that they are a snapshot that an export made.
+	whole  bool
+	tables []client.Table
+	bytes  int64
+}
+
+// survey reads the headers.
+func (m Import) survey(cluster []client.Table) (*contents, error) {
+	chosen, err := choose(cluster, m.Tables)
+	if err != nil {
+		return nil, err
+	}
+	sources, manifest, err := findSources(m.Paths, m.Tables)
+	if err != nil {
+		return nil, err
+	}
+	c, byName, found := &contents{sources: sources, whole: manifest != nil}, map[string]client.Table{}, map[string]bool{}
+	for _, table := range chosen {
+		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.
+		byName[table.Name], found[table.Name] = table, c.whole && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
+	}
+	for _, s := range sources {
+		if err = s.readHeader(); err == nil {
+			err = s.findBlocks(byName, m.Renames, len(m.Tables) > 0)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.path, err)
+		}
+		for _, b := range s.blocks {
+			found[b.table.Name], c.bytes = true, c.bytes+b.weights.Bytes
+		}
+	}
+	for _, table := range chosen {
+		switch {
+		case found[table.Name] && table.Retired:
+			return nil, fmt.Errorf("table %s is retired: leave it out with --table, or remove `retired` from the configuration", table.Name)
+		case found[table.Name]:
+			c.tables = append(c.tables, table)
+		case len(m.Tables) > 0:
+			return nil, fmt.Errorf("--table: the files have nothing for %s: give its tensor a name with --rename", table.Name)
+		}
+	}
+	if len(c.tables) == 0 {
+		return nil, errors.New("there are no rows to import: name safetensors files, or a folder of them")
+	}
+	return c, nil
+}
+
+// eachChunk reads every row, several chunks at a time. Each file is shown to opening first.
+func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening func(*source) error, visit func(context.Context, client.Table, client.Batch) error) error {
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.SetLimit(workers)
+	run := func(s *source, task func() error) {
+		if running.Err() != nil {
+			return
+		}
+		tasks.Go(func() error {
+			if err := task(); err != nil {
+				return fmt.Errorf("%s: %w", s.path, err)
+			}
+			return nil
+		})
+	}
+	for sources := range slices.Chunk(c.sources, workers) {
+		for _, s := range sources {
+			run(s, func() error { return opening(s) })
+		}
+		for _, part := range inTurns(sources) {
+			run(part.source, func() error {
+				rows, err := part.read()
+				if err == nil {
+					err = visit(running, part.table, rows)
+				}
+				progress.add(float64(part.count*part.width)/float64(c.bytes), len(rows.IDs), len(rows.Values))
+				return err
+			})
+		}
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// inTurns lists the chunks of several files, taking one from each in turn.
+// An exported file has one group's rows, and would keep only that group busy.
+func inTurns(sources []*source) (all []chunk) {
+	for _, s := range sources {
+		for _, b := range s.blocks {
+			all = append(all, b.chunks()...)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b chunk) int { return cmp.Compare(a.first, b.first) })
+	return all
+}
+
+// check finds whatever would stop an import part way, and fills the census.
+func (c *contents) check(ctx context.Context, ids *census, progress *Progress) error {
+	progress.begin("checking the files")
+	if err := c.eachChunk(ctx, progress, (*source).verify, func(_ context.Context, table client.Table, rows client.Batch) error {
+		return ids.add(table, rows.IDs)
+	}); err != nil {
+		return err
+	}
+	progress.begin("checking the ids")
+	return eachSlice(ctx, c.tables, ids.partitions, func(_ context.Context, s slice) error {
+		keys, err := ids.keys(s)
+		for i := 1; i < len(keys) && err == nil; i++ {
+			if keys[i] == keys[i-1] {
+				err = fmt.Errorf("id %d of table %s appears twice: give each row once, and a table that is split over files an ids tensor in each",
+					idOf(s.table).ID(row.Key(keys[i])), s.table.Name)
+			}
+		}
+		progress.add(1/float64(len(c.tables)*ids.partitions), len(keys), 8*len(keys))
+		return err
+	})
+}

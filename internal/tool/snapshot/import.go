@@ -1,0 +1,181 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// Others says what becomes of a table's rows that the files do not have.
+type Others string
+
+// Auto deletes them if the files are a whole snapshot, for then they were created since.
+const (
+	Auto   Others = "auto"
+	Keep   Others = "keep"
+	Delete Others = "delete"
+)
+
+// Import says what to load.
+type Import struct {
+	Origin *client.Origin
+	// Open is called once the files have passed. If it is nil, rows are only counted.
+	Open func(context.Context) (*client.Publisher, error)
+	// Paths are files, or folders of them. Tables is empty for all that they hold.
+	Paths, Tables []string
+	// Renames gives tensors other names.
+	Renames map[string]string
+	Others  Others
+	// BytesPerSecond limits what is published, unless it is zero.
+	BytesPerSecond float64
+	Progress       *Progress
+}
+
+// Outcome counts one table's rows by what became of them.
+type Outcome struct {
+	Table                                    string
+	Unchanged, Changed, Added, Deleted, Kept int
+}
+
+// importer is one run of an Import.
+type importer struct {
+	Import
+	ids       *census
+	publisher *client.Publisher
+
+	mu       sync.Mutex
+	outcomes []Outcome
+	// free is when the bytes published so far will have been paid for.
+	free time.Time
+}
+
+// Run checks all the files, and then publishes the rows that differ from the origin's.
+func (m Import) Run(ctx context.Context) ([]Outcome, error) {
+	ids, err := newCensus(m.Origin.Partitions())
+	if err != nil {
+		return nil, err
+	}
+	defer ids.file.Close()
+	files, err := m.survey(m.Origin.Tables())
+	if err == nil {
+		err = files.check(ctx, ids, m.Progress)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
+	run := &importer{Import: m, ids: ids}
+	if m.Open != nil {
+		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
+		if run.publisher, err = m.Open(ctx); err != nil {
+			return nil, err
+		}
+		defer run.publisher.Close()
+	}
+	if err := run.load(ctx, files); err != nil {
+		return nil, fmt.Errorf("%w; some rows may have been published: run the import again to finish it", err)
+	}
+	return run.outcomes, nil
+}
+
+func (m *importer) load(ctx context.Context, files *contents) error {
+	for _, table := range files.tables {
+		m.outcomes = append(m.outcomes, Outcome{Table: table.Name})
+	}
+	m.Progress.begin("importing")
+	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
+		return err
+	}
+	m.Progress.begin("looking for other rows")
+	deleting := m.Others == Delete || m.Others == Auto && files.whole
+	return eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
+		return m.sweep(ctx, s, deleting, 1/float64(len(files.tables)*m.ids.partitions))
+	})
+}
+
+func (m *importer) loadChunk(ctx context.Context, table client.Table, rows client.Batch) error {
+	live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
+		return m.Origin.Read(ctx, table.Name, ids)
+	}, rows.IDs)
+	if err != nil {
+		return err
+	}
+	// The rows that differ are moved to the front, over those already passed.
+	differing, added := client.Batch{Table: table.Name, IDs: rows.IDs[:0], Values: rows.Values[:0]}, 0
+	width := len(rows.Values) / len(rows.IDs)
+	for i, id := range rows.IDs {
+		if value := rows.Values[i*width:][:width]; !bytes.Equal(value, live[i].Value) {
+			differing.IDs, differing.Values = append(differing.IDs, id), append(differing.Values, value...)
+		}
+		if live[i].Value == nil {
+			added++
+		}
+	}
+	m.count(table, func(o *Outcome) {
+		o.Unchanged, o.Changed, o.Added = o.Unchanged+len(live)-len(differing.IDs), o.Changed+len(differing.IDs)-added, o.Added+added
+	})
+	return m.publish(ctx, differing)
+}
+
+// sweep finds the rows of a slice that the files do not have.
+func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share float64) error {
+	keys, err := m.ids.keys(s)
+	request, table := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true}, idOf(s.table)
+	for err == nil {
+		var page *freshetv1.ListResponse
+		if page, err = patiently(ctx, m.Origin.List, request); err != nil {
+			break
+		}
+		m.Progress.add(share*span(request.From, page.Next), len(page.Ids), 8*len(page.Ids))
+		others := slices.DeleteFunc(page.Ids, func(id uint64) bool {
+			_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
+			return ours
+		})
+		if deleting {
+			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
+			err = m.publish(ctx, client.Batch{Table: s.table.Name, Deletes: others})
+		} else {
+			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
+		}
+		if request.From = page.Next; page.Next == 0 {
+			break
+		}
+	}
+	return err
+}
+
+func (m *importer) count(table client.Table, add func(*Outcome)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	add(&m.outcomes[slices.IndexFunc(m.outcomes, func(o Outcome) bool { return o.Table == table.Name })])
+}
+
+func (m *importer) publish(ctx context.Context, rows client.Batch) error {
+	count := len(rows.IDs) + len(rows.Deletes)
+	if m.publisher == nil || count == 0 {
+		return nil
+	}
+	if !clock.Sleep(ctx, m.pause(8*count+len(rows.Values))) {
+		return ctx.Err()
+	}
+	_, err := patiently(ctx, m.publisher.Publish, rows)
+	return err
+}
+
+// pause returns how long to wait before publishing that many bytes.
+func (m *importer) pause(bytes int) time.Duration {
+	if m.BytesPerSecond == 0 {
+		return 0
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	wait := max(0, time.Until(m.free))
+	m.free = time.Now().Add(wait + time.Duration(float64(bytes)/m.BytesPerSecond*float64(time.Second)))
+	return wait
+}

@@ -1,0 +1,107 @@
+package snapshot
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+const (
+	manifestName = "manifest.json"
+	layout       = 1
+	suffix       = ".safetensors"
+
+	// The keys of an exported file's metadata.
+	pieceKey    = "freshet.piece"
+	checksumKey = "freshet.xxh3." // and a tensor's name
+)
+
+// Manifest is written last, and so marks a snapshot as whole.
+type Manifest struct {
+	Layout     int    `json:"layout"`
+	Cluster    string `json:"cluster"`
+	Partitions int    `json:"partitions"`
+	// Tables includes those that have no rows.
+	Tables []string `json:"tables"`
+	Pieces []Piece  `json:"files"`
+}
+
+// Piece describes one exported file, in its own metadata and in the manifest.
+type Piece struct {
+	Cluster string `json:"cluster,omitempty"`
+	File    string `json:"file"`
+	Table   string `json:"table"`
+	Rows    int    `json:"rows"`
+	Bytes   int64  `json:"bytes"`
+	// Each row is in the state that it had at some version from First to Last.
+	First uint64 `json:"first_version,string"`
+	Last  uint64 `json:"last_version,string"`
+	// Next is where the listing of the partition goes on, or zero if this is its last piece.
+	Next uint64 `json:"next,string"`
+}
+
+func (m *Manifest) listsAsEmpty(table string) bool {
+	return slices.Contains(m.Tables, table) && !slices.ContainsFunc(m.Pieces, func(p Piece) bool { return p.Table == table && p.Rows > 0 })
+}
+
+func (m *Manifest) write(folder disk.FS) error {
+	return disk.Replace(folder, manifestName, func(w io.Writer) error {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", " ")
+		return encoder.Encode(m)
+	})
+}
+
+// readManifest returns nil if the folder has none.
+func readManifest(folder string) (*Manifest, error) {
+	path := filepath.Join(folder, manifestName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var manifest *Manifest
+	if err == nil {
+		manifest, err = parseManifest(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
+
+// parseManifest refuses one that has lost a file, whose rows would pass for deleted.
+func parseManifest(text []byte) (*Manifest, error) {
+	m := &Manifest{}
+	if err := json.Unmarshal(text, m); err != nil {
+		return nil, err
+	}
+	if m.Layout != layout {
+		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d: use the release that wrote it", m.Layout, layout)
+	}
+	rest := m.Pieces
+	for _, table := range m.Tables {
+		for partition, number := 0, 0; partition < max(m.Partitions, 1); rest = rest[1:] {
+			if name := pieceName(table, partition, number); len(rest) == 0 || rest[0].File != name || rest[0].Table != table {
+				return nil, fmt.Errorf("it does not list %s", name)
+			}
+			if number++; rest[0].Next == 0 {
+				partition, number = partition+1, 0
+			}
+		}
+	}
+	if len(rest) > 0 {
+		return nil, fmt.Errorf("it lists %s, which belongs to none of its tables", rest[0].File)
+	}
+	return m, nil
+}
+
+func pieceName(table string, partition, number int) string {
+	return fmt.Sprintf("%s-%04d-%04d%s", table, partition, number, suffix)
+}

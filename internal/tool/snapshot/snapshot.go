@@ -1,0 +1,135 @@
+// Package snapshot moves whole tables between a cluster's origin and safetensors
+// files. It is a client like any other. docs/snapshots.md describes the files.
+//
+// Neither direction keeps a record of its progress that could be wrong. An export
+// goes on from the files that it finds, and an import publishes only what differs.
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+const (
+	// workers is how many files, or chunks of them, are in memory at a time.
+	workers = 6
+	// patience is how long one call may wait for a leader.
+	patience = 2 * time.Minute
+)
+
+// Progress is how far a stage has come. It is safe for concurrent use.
+type Progress struct {
+	mu    sync.Mutex
+	state Stage
+}
+
+// Stage is one pass over a snapshot.
+type Stage struct {
+	Name  string
+	Began time.Time
+	// Done is the share of the pass that is done, and Inherited the share that an earlier run did.
+	Done, Inherited float64
+	// Rows and Bytes count what this run has passed.
+	Rows, Bytes int64
+}
+
+// Stage returns the present stage.
+func (p *Progress) Stage() Stage {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.state
+}
+
+func (p *Progress) change(edit func(*Stage)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edit(&p.state)
+}
+
+func (p *Progress) begin(name string) {
+	p.change(func(s *Stage) { *s = Stage{Name: name, Began: time.Now()} })
+}
+
+func (p *Progress) add(share float64, rows, bytes int) {
+	p.change(func(s *Stage) { s.Done, s.Rows, s.Bytes = s.Done+share, s.Rows+int64(rows), s.Bytes+int64(bytes) })
+}
+
+// slice is one table's rows in one partition.
+type slice struct {
+	table     client.Table
+	partition int
+}
+
+// eachSlice visits them side by side, and stops at the first error. Neighbouring
+// partitions belong to different groups, so the work spreads over the leaders.
+func eachSlice(ctx context.Context, tables []client.Table, partitions int, visit func(context.Context, slice) error) error {
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.SetLimit(workers)
+	for _, table := range tables {
+		for p := 0; p < partitions && running.Err() == nil; p++ {
+			tasks.Go(func() error { return visit(running, slice{table, p}) })
+		}
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// patiently makes a call that would otherwise wait for ever for an origin that is down.
+func patiently[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return call(ctx, request)
+}
+
+// choose returns the named tables, or all if none is named.
+func choose(tables []client.Table, names []string) ([]client.Table, error) {
+	if len(names) == 0 {
+		return tables, nil
+	}
+	wanted := map[string]bool{}
+	for _, name := range names {
+		wanted[name] = true
+	}
+	var chosen []client.Table
+	for _, table := range tables {
+		if wanted[table.Name] {
+			chosen = append(chosen, table)
+			delete(wanted, table.Name)
+		}
+	}
+	for name := range wanted {
+		return nil, fmt.Errorf("--table: the cluster has no table %q: add it to the configuration first", name)
+	}
+	return chosen, nil
+}
+
+func idOf(table client.Table) row.Table {
+	return row.NewTable(table.Name, row.Format(table.Format), table.Dimension)
+}
+
+// types names the tensor type of each format. An int8 row is its fused bytes.
+var types = map[client.Format]string{client.FP32: "F32", client.FP16: "F16", client.BF16: "BF16", client.Int8: "U8"}
+
+// formatOf returns the format that a tensor type holds, or zero.
+func formatOf(tensorType string) client.Format {
+	for format, name := range types {
+		if name == tensorType {
+			return format
+		}
+	}
+	return 0
+}
+
+// elements returns how many of its tensor type a row of that many bytes has.
+func elements(format client.Format, bytes int) int64 {
+	return int64(bytes / (row.Format(format).Bytes(1) - row.Format(format).Bytes(0)))
+}

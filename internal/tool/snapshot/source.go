@@ -1,0 +1,179 @@
+package snapshot
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
+)
+
+// source is a file to import.
+type source struct {
+	path string
+	// listed is what the manifest says of it, if there is one.
+	listed *Piece
+	info   os.FileInfo
+	header safetensors.Header
+	blocks []*block
+}
+
+// findSources lists the files. The manifest is nil unless paths is one folder that an export made.
+func findSources(paths, tables []string) (sources []*source, manifest *Manifest, err error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !info.IsDir() {
+			sources = append(sources, &source{path: path})
+			continue
+		}
+		if manifest, err = readManifest(path); err != nil {
+			return nil, nil, err
+		}
+		if manifest != nil && len(paths) > 1 {
+			return nil, nil, fmt.Errorf("%s is a whole snapshot: import it by itself", path)
+		}
+		more, err := sourcesIn(path, manifest, tables)
+		if err != nil {
+			return nil, nil, err
+		}
+		sources = append(sources, more...)
+	}
+	return sources, manifest, nil
+}
+
+func sourcesIn(folder string, manifest *Manifest, tables []string) (sources []*source, _ error) {
+	if manifest != nil {
+		for i, piece := range manifest.Pieces {
+			if len(tables) == 0 || slices.Contains(tables, piece.Table) {
+				sources = append(sources, &source{path: filepath.Join(folder, piece.File), listed: &manifest.Pieces[i]})
+			}
+		}
+		// Files from the same stretch of each listing go together, so that neighbours are of different groups.
+		slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.listed.Next-1, b.listed.Next-1) })
+		return sources, nil
+	}
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		if s := (&source{path: filepath.Join(folder, entry.Name())}); strings.HasSuffix(s.path, suffix) {
+			if s.readHeader() == nil && s.header.Metadata[pieceKey] != "" {
+				return nil, fmt.Errorf("%s is an export with no %s: run the export again to finish it, or name the files to import", folder, manifestName)
+			}
+			sources = append(sources, s)
+		}
+	}
+	return sources, err
+}
+
+// open fails if the file has been replaced or written to since it was first opened.
+func (s *source) open() (*os.File, error) {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if s.info == nil {
+		s.info = info
+	}
+	if err == nil && (!os.SameFile(info, s.info) || info.Size() != s.info.Size() || !info.ModTime().Equal(s.info.ModTime())) {
+		err = errors.New("it has changed since it was checked")
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (s *source) readHeader() error {
+	file, err := s.open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if s.header, err = safetensors.Read(file, s.info.Size()); err != nil || s.listed == nil {
+		return err
+	}
+	var piece Piece
+	err = json.Unmarshal([]byte(s.header.Metadata[pieceKey]), &piece)
+	if piece.Cluster = ""; err != nil || piece != *s.listed {
+		return errors.New("it is not the file that the manifest describes")
+	}
+	return nil
+}
+
+// verify checks an exported file's checksums. Other files have none.
+func (s *source) verify() error {
+	if s.header.Metadata[pieceKey] == "" {
+		return nil
+	}
+	file, err := s.open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, 256<<10)
+	for _, tensor := range s.header.Tensors {
+		sum := xxh3.New()
+		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, tensor.Offset, tensor.Bytes), buffer); err != nil {
+			return err
+		}
+		if checksum(sum) != s.header.Metadata[checksumKey+tensor.Name] {
+			return fmt.Errorf("%s fails its checksum: copy the file again", tensor.Name)
+		}
+	}
+	return nil
+}
+
+// findBlocks gives each tensor its meaning. Those that have none are an error, unless others is set.
+func (s *source) findBlocks(tables map[string]client.Table, renames map[string]string, others bool) error {
+	named, modules := map[string]*safetensors.Tensor{}, map[client.Table][]safetensors.Tensor{}
+	for i, tensor := range s.header.Tensors {
+		named[cmp.Or(renames[tensor.Name], tensor.Name)] = &s.header.Tensors[i]
+	}
+	for i, tensor := range s.header.Tensors {
+		name := cmp.Or(renames[tensor.Name], tensor.Name)
+		table, known := tables[name]
+		part := "weight"
+		if dot := strings.LastIndexByte(name, '.'); !known && dot >= 0 {
+			table, known = tables[name[:dot]]
+			part = name[dot+1:]
+		}
+		b := &block{source: s, table: table, weights: s.header.Tensors[i]}
+		layer, notLayer := strconv.ParseUint(part, 10, 64)
+		module, inModule := moduleOf(name, tables)
+		switch {
+		case known && table.Dimension > 0 && part == "weight":
+			b.ids = named[table.Name+".ids"]
+		case known && table.Dimension == 0 && notLayer == nil:
+			b.layer = layer
+		case known && table.Dimension > 0 && part == "ids" && named[table.Name] == nil && named[table.Name+".weight"] == nil:
+			return fmt.Errorf("%s has no weights beside it: put both in one file", name)
+		case known && (part == "ids" || part == "versions"), !known && !inModule && others:
+			continue
+		case inModule:
+			tensor.Name = name
+			modules[module] = append(modules[module], tensor)
+			continue
+		default:
+			return fmt.Errorf("%s is not TABLE.weight, nor TABLE.* for a dense table, of any of the cluster's tables: "+
+				"add the table, give the tensor a name with --rename, or choose tables with --table", name)
+		}
+		if err := b.fit(); err != nil {
+			return fmt.Errorf("%s: %w", tensor.Name, err)
+		}
+		s.blocks = append(s.blocks, b)
+	}
+	return s.joinModules(modules)
+}
