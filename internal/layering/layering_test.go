@@ -15,17 +15,27 @@ import (
 
 const module = "github.com/larkfeed/freshet/"
 
-// protocol lists the packages that a simulation must be able to drive and to
-// replay. They are handed the time and the bytes, and reach for neither.
-var protocol = []string{
-	"internal/feeding/budget", "internal/feeding/coding", "internal/feeding/feed", "internal/feeding/frontier", "internal/publishing/group", "internal/publishing/ledger", "internal/feeding/loan", "internal/model/partition",
-	"internal/feeding/priority", "internal/feeding/replica", "internal/feeding/route", "internal/model/row", "internal/storage/rowset", "internal/feeding/tally",
+// layers are the folders of internal/. A package may import its own layer and those before it.
+var layers = []string{"model", "storage", "feeding", "publishing", "machine", "network", "node", "tool"}
+
+// protocol is the layers that a simulation must be able to drive and to replay.
+// They are handed the time, the bytes and their chances, and reach for none.
+var protocol = layers[:slices.Index(layers, "machine")]
+
+// systemCalls lists the only files of those layers that know of an operating system.
+var systemCalls = []string{
+	"internal/storage/disk/os.go",          // the real folder, which only a process opens
+	"internal/storage/disk/memory_file.go", // for ENOSPC
+	// Memory outside the Go heap:
+	"internal/storage/store/mapping.go", "internal/storage/store/mapping_linux.go",
 }
+
+var repository = os.DirFS("../..")
 
 // eachFile visits the Go files, apart from tests, in and below a folder of the repository.
 func eachFile(t *testing.T, folder string, visit func(name string, file *ast.File)) {
 	t.Helper()
-	repository, visited := os.DirFS("../.."), 0
+	visited := 0
 	err := fs.WalkDir(repository, folder, func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
 			return err
@@ -48,34 +58,89 @@ func eachFile(t *testing.T, folder string, visit func(name string, file *ast.Fil
 
 func forbidImports(t *testing.T, folder, reason string, trees ...string) {
 	t.Helper()
-	eachFile(t, folder, func(name string, file *ast.File) {
-		for _, spec := range file.Imports {
-			imported := strings.Trim(spec.Path.Value, `"`)
-			if slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(imported+"/", tree+"/") }) {
-				t.Errorf("%s imports %s, but %s", name, imported, reason)
-			}
+	eachFile(t, folder, func(name string, file *ast.File) { forbidImportsIn(t, name, file, reason, trees) })
+}
+
+func forbidImportsIn(t *testing.T, name string, file *ast.File, reason string, trees []string) {
+	t.Helper()
+	for _, spec := range file.Imports {
+		imported := strings.Trim(spec.Path.Value, `"`)
+		if slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(imported+"/", tree+"/") }) {
+			t.Errorf("%s imports %s, but %s", name, imported, reason)
 		}
-	})
+	}
+}
+
+func TestImportsRunOneWay(t *testing.T) {
+	for i, layer := range layers {
+		for _, later := range layers[i+1:] {
+			forbidImports(t, "internal/"+layer, layer+" comes before "+later, module+"internal/"+later)
+		}
+		if layer != "tool" {
+			forbidImports(t, "internal/"+layer, "only tools are clients", module+"client")
+		}
+	}
+	forbidImports(t, "client", "a client runs on machines that cannot run a node",
+		module+"internal/machine", module+"internal/node", module+"internal/tool")
+	forbidImports(t, "api", "users import it", module+"internal", module+"client")
+	forbidImports(t, "internal", "only the command starts a node",
+		module+"internal/node/origin", module+"internal/node/relay", module+"internal/node/host")
 }
 
 func TestProtocolHasNoSocketsFilesClocksOrGoroutines(t *testing.T) {
-	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTicker", "NewTimer"}
-	for _, folder := range protocol {
-		forbidImports(t, folder, "protocol code must run in the simulation",
-			"os", "net", "syscall", "crypto/rand", "google.golang.org/grpc", module+"internal/machine/clock")
-		eachFile(t, folder, func(name string, file *ast.File) {
+	outside := []string{"os", "net", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/sync", "google.golang.org/grpc"}
+	for _, layer := range protocol {
+		eachFile(t, "internal/"+layer, func(name string, file *ast.File) {
+			if !slices.Contains(systemCalls, name) {
+				forbidImportsIn(t, name, file, "protocol code must run in the simulation", outside)
+			}
 			for node := range ast.Preorder(file) {
-				switch node := node.(type) {
-				case *ast.GoStmt:
-					t.Errorf("%s starts a goroutine, which a simulation cannot replay", name)
-				case *ast.SelectorExpr:
-					if from, ok := node.X.(*ast.Ident); ok && from.Name == "time" && slices.Contains(clocks, node.Sel.Name) {
-						t.Errorf("%s uses time.%s: take the time as an argument", name, node.Sel.Name)
-					}
+				if use := unrepeatable(node); use != "" {
+					t.Errorf("%s uses %s, which a simulation cannot replay", name, use)
 				}
 			}
 		})
 	}
+}
+
+// unrepeatable names what a node of the syntax tree takes from outside the simulation, if anything.
+func unrepeatable(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a goroutine"
+	case *ast.SelectorExpr:
+		from, _ := node.X.(*ast.Ident)
+		use := from.String() + "." + node.Sel.Name
+		seeded := slices.Contains([]string{"rand.Rand", "rand.New", "rand.NewPCG"}, use)
+		if from.String() == "rand" && !seeded || slices.Contains([]string{
+			"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
+			"sync.WaitGroup", "disk.OS",
+		}, use) {
+			return use
+		}
+	}
+	return ""
+}
+
+func TestTheArchitectureShowsEveryPackage(t *testing.T) {
+	text, err := fs.ReadFile(repository, "ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	eachFile(t, "internal", func(name string, _ *ast.File) {
+		folders := strings.Split(path.Dir(name), "/")[1:]
+		if slices.Equal(folders, []string{"simulation"}) {
+			return
+		}
+		if len(folders) < 2 || !slices.Contains(layers, folders[0]) {
+			t.Errorf("%s is in no package of the layers %v", name, layers)
+			return
+		}
+		_, rest, _ := strings.Cut(string(text), "| [`"+folders[0]+"`]")
+		if line, _, _ := strings.Cut(rest, "\n"); !strings.Contains(line, "`"+folders[1]+"`") {
+			t.Errorf("the table of folders in ARCHITECTURE.md lacks the package of %s", name)
+		}
+	})
 }
 
 func TestTheLabSeesOnlyWhatAUserSees(t *testing.T) {
