@@ -172,6 +172,30 @@ func TestAnExportOutlivesItsOwnDeathAndALeaders(t *testing.T) {
 	}
 }
 
+// The file that is written again ends at another row, so the next one no longer joins it.
+func TestAnExportLeavesNoGapWhereAFileWasRemoved(t *testing.T) {
+	c := start(t, smallest())
+	trainer, folder := newTrainer(c.publisher("trainer")), t.TempDir()
+	c.publishPages(trainer)
+	c.mustCommand("export", folder, "--file-size", "1")
+	c.must(errors.Join(os.Remove(filepath.Join(folder, "manifest.json")), os.Remove(filepath.Join(folder, "items-0000-0000.safetensors"))))
+	old := trainer.model()
+	c.train(trainer)
+	if output, err := c.command("export", folder, "--file-size", "1"); err != nil {
+		if !strings.Contains(output, "export to a new folder") {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	c.mustCommand("import", folder)
+	after := c.model()
+	for name := range old {
+		if after[name].value == nil {
+			t.Fatalf("%v existed throughout the export, and its import deleted it", name)
+		}
+	}
+}
+
 func TestAnExportDuringTrainingHoldsPublishedRowsFromItsOwnTime(t *testing.T) {
 	c := start(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))

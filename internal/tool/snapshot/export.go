@@ -73,7 +73,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 func (e Export) exportSlice(ctx context.Context, s slice, share float64) (pieces []Piece, _ error) {
 	for from := uint64(0); len(pieces) == 0 || from != 0; {
 		name := pieceName(s.table.Name, s.partition, len(pieces))
-		piece, err := e.inherit(name)
+		piece, err := e.inherit(name, from)
 		if err == nil {
 			inherited := share * span(from, piece.Next)
 			e.Progress.change(func(s *Stage) { s.Done, s.Inherited = s.Done+inherited, s.Inherited+inherited })
@@ -93,7 +93,7 @@ func (e Export) exportSlice(ctx context.Context, s slice, share float64) (pieces
 func span(from, next uint64) float64 { return float64(next-1-from) / math.MaxUint64 }
 
 // inherit returns what an earlier run wrote. A file has its name only once it is whole and synced.
-func (e Export) inherit(name string) (piece Piece, _ error) {
+func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
 	file, err := e.Folder.Open(name)
 	if err != nil {
 		return piece, err
@@ -104,6 +104,9 @@ func (e Export) inherit(name string) (piece Piece, _ error) {
 	if err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece)); err == nil && piece.Cluster != e.Origin.Fingerprint() {
 		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
 	}
+	if err == nil && piece.From != from { // The rows in a gap would pass for deleted.
+		err = errors.New("it does not begin where the file before it ends")
+	}
 	if err != nil {
 		return piece, fmt.Errorf("cannot go on from %s in %s: %w: export to a new folder", name, e.Folder, err)
 	}
@@ -111,7 +114,7 @@ func (e Export) inherit(name string) (piece Piece, _ error) {
 }
 
 func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint64, share float64) (Piece, error) {
-	piece := Piece{Cluster: e.Origin.Fingerprint(), File: name, Table: s.table.Name, Next: from}
+	piece := Piece{Cluster: e.Origin.Fingerprint(), File: name, Table: s.table.Name, From: from, Next: from}
 	var pages []*freshetv1.ListResponse
 	for len(pages) == 0 || piece.Next != 0 && piece.Bytes < e.FileBytes {
 		page, err := patiently(ctx, e.Origin.List, &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: piece.Next})

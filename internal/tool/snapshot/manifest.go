@@ -43,7 +43,8 @@ type Piece struct {
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
-	// Next is where the listing of the partition goes on, or zero if this is its last piece.
+	// From is where in the partition's listing it begins. Next is where that goes on, or zero if this is its last piece.
+	From uint64 `json:"from,string"`
 	Next uint64 `json:"next,string"`
 }
 
