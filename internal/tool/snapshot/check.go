@@ -28,18 +28,18 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	sources, manifest, err := findSources(m.Paths, m.Tables)
+	sources, manifest, err := findSources(m.Paths, m.tablesToRead())
 	if err != nil {
 		return nil, err
 	}
 	c, byName, found := &contents{sources: sources, whole: manifest != nil}, map[string]client.Table{}, map[string]bool{}
-	for _, table := range chosen {
+	for _, table := range cluster {
 		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.
 		byName[table.Name], found[table.Name] = table, c.whole && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
 	}
 	for _, s := range sources {
 		if err = s.readHeader(); err == nil {
-			err = s.findBlocks(byName, m.Renames, len(m.Tables) > 0)
+			err = s.findBlocks(byName, m.Renames, m.Tables)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", s.path, err)
@@ -47,6 +47,9 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		for _, b := range s.blocks {
 			found[b.table.Name], c.bytes = true, c.bytes+b.weights.Bytes
 		}
+	}
+	if err := m.checkRenames(sources); err != nil {
+		return nil, err
 	}
 	for _, table := range chosen {
 		switch {

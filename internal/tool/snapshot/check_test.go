@@ -1,13 +1,18 @@
 package snapshot
 
 import (
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
 // exportOf writes a snapshot of one partition, in which each table has the row 7 or no rows.
@@ -52,5 +57,85 @@ func TestASnapshotCoversTheTablesThatItsRowsGoTo(t *testing.T) {
 		if !slices.Equal(files.tables, c.covered) {
 			t.Errorf("%s: it covers %v, and should cover %v", name, files.tables, c.covered)
 		}
+	}
+}
+
+// stateDict writes a file of tensors that each have two F32 weights.
+func stateDict(t *testing.T, names ...string) (path string) {
+	var header safetensors.Header
+	for _, name := range names {
+		header.Tensors = append(header.Tensors, safetensors.Tensor{Name: name, Type: "F32", Shape: []int64{1, 2}, Bytes: 8})
+	}
+	path = filepath.Join(t.TempDir(), "model"+suffix)
+	if err := os.WriteFile(path, append(header.Encode(), make([]byte, 8*len(names))...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAnEmbeddingWithATableIsNoPartOfTheModuleAroundIt(t *testing.T) {
+	nested := client.Table{Name: "tower.users", Format: client.FP32, Dimension: 2}
+	for _, chosen := range [][]string{nil, {"tower"}} {
+		job := Import{Paths: []string{stateDict(t, "tower.0.weight", "tower.users.weight")}, Tables: chosen}
+		files, err := job.survey([]client.Table{tower, nested})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, b := range files.sources[0].blocks {
+			if b.table == tower && len(b.module) != 1 {
+				t.Errorf("with --table %v the layer is made of %v", chosen, b.module)
+			}
+		}
+	}
+}
+
+func TestRenamesThatWouldPutRowsInTheWrongPlaceAreRefused(t *testing.T) {
+	oldItems := items
+	oldItems.Name = "old_items"
+	folder := exportOf(t, 1, items)
+	for why, job := range map[string]Import{
+		// It would roll the live table back.
+		"no tensor item.": {Paths: []string{folder}, Renames: map[string]string{"item.weight": "old_items.weight", "item.ids": "old_items.ids"}},
+		// The row 7 would be written over the row 0.
+		"without items.ids": {
+			Paths:  []string{filepath.Join(folder, pieceName("items", 0, 0))},
+			Tables: []string{"old_items"}, Renames: map[string]string{"items.weight": "old_items.weight"},
+		},
+	} {
+		if _, err := job.survey([]client.Table{items, oldItems}); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("want a refusal with %q: %v", why, err)
+		}
+	}
+}
+
+func TestALayerThatIsRenamedAloneIsNotDeletedFromItsTable(t *testing.T) {
+	oldTower, path := client.Table{Name: "old_tower", Format: tower.Format}, t.TempDir()
+	piece := Piece{File: pieceName("tower", 0, 0), Table: "tower", Rows: 2}
+	layers := []*freshetv1.ListResponse{
+		{Ids: []uint64{7}, Versions: []uint64{1}, Values: make([]byte, 2)}, {Ids: []uint64{8}, Versions: []uint64{1}, Values: make([]byte, 2)},
+	}
+	folder, err := disk.OS(path)
+	if err == nil {
+		manifest := Manifest{Layout: layout, Partitions: 1, Tables: []string{"tower"}, Pieces: []Piece{piece}}
+		err = errors.Join(manifest.write(folder), disk.Replace(folder, piece.File, func(w io.Writer) error { return writePiece(w, tower, piece, layers) }))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	job := Import{Paths: []string{path}, Renames: map[string]string{"tower.7": "old_tower.7"}}
+	if _, err := job.survey([]client.Table{tower, oldTower}); err == nil || !strings.Contains(err.Error(), "would be deleted") {
+		t.Errorf("want a refusal: %v", err)
+	}
+}
+
+func TestOneTableOfASnapshotCanBeRestoredBesideTheLiveOnes(t *testing.T) {
+	oldItems := items
+	oldItems.Name = "old_items"
+	job := Import{
+		Paths: []string{exportOf(t, 1, items, tower)}, Tables: []string{"old_items"},
+		Renames: map[string]string{"items.weight": "old_items.weight", "items.ids": "old_items.ids"},
+	}
+	if files, err := job.survey([]client.Table{items, tower, oldItems}); err != nil || !slices.Equal(files.tables, []client.Table{oldItems}) {
+		t.Errorf("it covers %v: %v", files, err)
 	}
 }

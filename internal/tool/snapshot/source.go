@@ -136,8 +136,14 @@ func (s *source) verify() error {
 	return nil
 }
 
-// findBlocks gives each tensor its meaning. Those that have none are an error, unless others is set.
-func (s *source) findBlocks(tables map[string]client.Table, renames map[string]string, others bool) error {
+func (s *source) has(name string) bool {
+	return slices.ContainsFunc(s.header.Tensors, func(tensor safetensors.Tensor) bool { return tensor.Name == name })
+}
+
+// findBlocks gives each tensor its meaning. Those that have none are an error, unless some tables are chosen.
+// It is given all the cluster's tables, so that a choice changes no tensor's meaning.
+func (s *source) findBlocks(tables map[string]client.Table, renames map[string]string, chosen []string) error {
+	ignored := func(table client.Table) bool { return len(chosen) > 0 && !slices.Contains(chosen, table.Name) }
 	named, modules := map[string]*safetensors.Tensor{}, map[client.Table][]safetensors.Tensor{}
 	for i, tensor := range s.header.Tensors {
 		named[cmp.Or(renames[tensor.Name], tensor.Name)] = &s.header.Tensors[i]
@@ -154,13 +160,18 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		layer, notLayer := strconv.ParseUint(part, 10, 64)
 		module, inModule := moduleOf(name, tables)
 		switch {
+		case known && ignored(table), !known && ignored(module):
+			continue
 		case known && table.Dimension > 0 && part == "weight":
-			b.ids = named[table.Name+".ids"]
+			ids := strings.TrimSuffix(tensor.Name, ".weight") + ".ids"
+			if b.ids = named[table.Name+".ids"]; b.ids == nil && s.has(ids) {
+				return fmt.Errorf("without %s the rows of %s would be numbered from 0: add --rename %[1]s=%[3]s.ids", ids, tensor.Name, table.Name)
+			}
 		case known && table.Dimension == 0 && notLayer == nil:
 			b.layer = layer
 		case known && table.Dimension > 0 && part == "ids" && named[table.Name] == nil && named[table.Name+".weight"] == nil:
 			return fmt.Errorf("%s has no weights beside it: put both in one file", name)
-		case known && (part == "ids" || part == "versions"), !known && !inModule && others:
+		case known && (part == "ids" || part == "versions"):
 			continue
 		case inModule:
 			tensor.Name = name
