@@ -27,6 +27,17 @@ against 0.0160. No other workload's staleness rose by more than 0.6%, nor its er
 for 14 to 27% less error. By the scheduler's own rate of exchange that is a small gain. We took it out again because we do not know why
 the balance moves, and have not run it in the lab. The last option leaves rows that the region holds to starve as before.
 
+**It also overrides weights.** Two sets of 500 rows were rewritten in turn, far beyond 100 kbit/s, as in `TestAFullLinkFavoursWhatIsSaidToMatter`.
+These are the versions that arrived, of the set that is published first and of the other:
+
+| | alike | the second has 100 times the weight | the second has 1,000 times the importance | the first has that importance |
+|---|---|---|---|---|
+| as it is | 1,472 / 29 | 1,456 / 52 | 1,517 / 29 | 1,580 / 0 |
+| with d4da720 | 762 / 771 | 0 / 1,549 | 573 / 992 | 864 / 714 |
+
+So the fault is worse than the loss on creeping rows, and the change should go back in. That test wants importance to win by half as much again,
+which today it does only through the fault. Why importance counts for so little there has to be found first.
+
 **Wrong guess.** A relay does drop the lookups of rows that it lacks, and we suspected that first. Passing them on did not bring the hottest rows
 sooner (89, 92, 92), and together with the first change it made the example worse (0.035). Taking a new row's writes for its reads did not help either (86, 91, 92).
 
