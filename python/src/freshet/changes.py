@@ -57,6 +57,12 @@ class Changes:
             self._published = np.zeros((self.source.rows, self.table.format.width(self.source.dimension)), np.uint8)
         self._marked.fill(True)
 
+    def assume_published(self) -> None:
+        """Takes the weights as they are for what the cluster has."""
+        self.suspect_all()
+        rows = np.arange(self.source.rows)
+        self.batch(rows, self.take(rows))
+
     def notice_edits(self) -> None:
         """Catches what changed weights between steps, such as loading a checkpoint."""
         revision = self.source.revision()

@@ -48,6 +48,8 @@ class Mirror:
         for changes in tables:
             if initial:
                 changes.mark(slice(None))
+            elif changes.table.dense:
+                changes.assume_published()
         self._thread = threading.Thread(target=self._run, name="freshet-mirror", daemon=True)
         self._thread.start()
 
@@ -113,9 +115,7 @@ class Mirror:
     def _end_step(self) -> None:
         """The step's rows must have been marked."""
         for changes in self._tables:
-            if changes.table.dense:
-                changes.suspect_all()
-            else:
+            if not changes.table.dense:
                 changes.accept_edits()
         with self._changed:
             self._stepping = False
@@ -162,7 +162,10 @@ class Mirror:
         """Reports whether all that was marked at the start is now published."""
         with self._between_steps():
             for changes in tables:
-                changes.notice_edits()
+                if changes.table.dense:  # A forward pass changes BatchNorm's statistics, and leaves no trace.
+                    changes.suspect_all()
+                else:
+                    changes.notice_edits()
         load: list[tuple[Changes, Positions]] = []
         weights, whole = 0, True
         for changes in tables:

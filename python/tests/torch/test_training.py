@@ -13,6 +13,7 @@ from torch import nn, optim
 
 import freshet.torch
 from freshet import FencedError, Publisher
+from freshet.torch.sources import Matrix
 
 ROWS = 300
 
@@ -112,6 +113,31 @@ def test_changes_from_outside_the_optimizer_are_not_lost(publisher, served):
         model.items.weight.data[7] = 1
         mirror.mark("items")
     served(items=model.items)
+
+
+def test_statistics_gathered_without_a_step_are_not_lost(publisher, reader, eventually):
+    trained, ranker = nn.BatchNorm1d(4), nn.BatchNorm1d(4)
+    with freshet.torch.attach(publisher, [], {"tower": trained}, initial=False) as mirror:
+        mirror.flush()
+        assert mirror.published == 0
+        trained(torch.randn(8, 4))  # PyTorch does not record this as an edit.
+
+    def check():
+        freshet.torch.load_dense(reader, "tower", ranker)
+        return torch.equal(ranker.running_mean, trained.running_mean)
+
+    eventually(check)
+
+
+def test_a_weight_that_is_computed_is_seen_to_change():
+    users = nn.Embedding(2_000_000, 8)  # so large that each result is apt to get the last one's address
+    nn.utils.parametrize.register_parametrization(users, "weight", nn.Tanh())
+    matrix = Matrix(lambda: users.weight)
+    for _ in range(3):
+        before = matrix.revision()
+        with torch.no_grad():
+            users.parametrizations.weight.original[0] += 1
+        assert matrix.revision() != before
 
 
 def test_gradients_from_closures_and_from_several_batches(publisher, served):

@@ -25,7 +25,9 @@ class Matrix:
         return as_numpy(weight.index_select(0, torch.from_numpy(rows).to(weight.device)))
 
     def revision(self) -> object:
-        return _revision(self._weight())
+        # The last one is held until now, or a weight that is replaced or computed could get its address.
+        self._last = self._weight().detach()
+        return _revision(self._last)
 
 
 class Layers:
@@ -41,7 +43,8 @@ class Layers:
         return np.concatenate([as_numpy(tensor).ravel() for tensor in dense_tensors(self._module)])[np.newaxis]
 
     def revision(self) -> object:
-        return [_revision(tensor) for tensor in dense_tensors(self._module)]
+        """Layers are compared in every round, since not all their edits are counted."""
+        return None
 
 
 def track_layers(table: Table, module: nn.Module) -> Changes:
