@@ -46,6 +46,15 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 	c.awaitExplanation(7, "europe is up to date", "is not known: the row is queued at origin-", "due in")
 	c.SetCut("asia", c.Origins, false)
 	c.awaitExplanation(7, "asia is up to date")
+	var broken int
+	c.await(func() error {
+		broken = c.brokenConnections()
+		told, err := origin.Explain(c.ctx, "items", idOf(bulkRows-1))
+		if err == nil && len(told.Regions[0].Silent) > 0 {
+			err = fmt.Errorf("a relay has not connected again: %v", told)
+		}
+		return err
+	})
 
 	// Minutes' worth of rows for the thinnest link: most are waiting, and the questions must get past them.
 	c.must(c.SetBudget(c.ctx, "asia", 100e3))
@@ -64,13 +73,21 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 		if told.Origin.Version != trainer.latest(rowName{"items", idOf(number)}).version {
 			t.Fatalf("the origin's version is wrong: %v", told)
 		}
-		if len(asia.Relays) < 2 {
+		if len(asia.Relays) < 2 && c.brokenConnections() == broken {
 			t.Fatalf("a relay that is connected counts as silent: %v", told)
 		}
-		if asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
+		if len(asia.Relays) < 2 || asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
 			asia.DueIn.AsDuration() < 10*time.Minute-patience || asia.DueIn.AsDuration() > 10*time.Minute {
 			return fmt.Errorf("the row is not waiting: %v", told)
 		}
 		return nil
 	})
+}
+
+// brokenConnections counts the feeds' connections that the origin has lost. A machine that stalls breaks some.
+func (c cluster) brokenConnections() (count int) {
+	for _, node := range c.Origins {
+		count += strings.Count(node.Log(10_000), "msg=disconnected")
+	}
+	return count
 }
