@@ -239,9 +239,14 @@ func (q *scheduler) schedule(ticket Ticket, row *waiting) {
 	}
 }
 
+// file puts a row in turns. One that was there already may go among the overdue,
+// or each write and read would send it to the back of them, and the hottest would never leave.
 func (q *scheduler) file(ticket Ticket, turn tick) {
-	q.turns.remove(ticket)
-	q.turns.add(ticket, int64(min(max(turn, q.now), q.now+horizon)))
+	earliest := q.now
+	if q.turns.remove(ticket) {
+		earliest = min(q.now, max(tick(q.turns.cursor), q.born(q.row(ticket))))
+	}
+	q.turns.add(ticket, int64(min(max(turn, earliest), q.now+horizon)))
 }
 
 func (q *scheduler) turn(row *waiting) tick {

@@ -158,3 +158,34 @@ func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 		t.Errorf("mean staleness is %.1f s with no takeover, %.1f after one, and %.1f with a recall", heard, relearnt, recalled)
 	}
 }
+
+// At a cold start the first price is far too low, so every row is overdue for a while.
+func TestAnOverdueRowIsNotSetBackByItsOwnWrites(t *testing.T) {
+	const hot, flood = 100, 2000
+	for name, isNew := range map[string]bool{"new": true, "held": false} {
+		t.Run(name, func(t *testing.T) {
+			planner := NewPlanner(target, bound)
+			queue, now := planner.NewQueue(Priority), time.Duration(0)
+			put := func(slot uint32) {
+				queue.Put(now, Ticket(slot), Item{Ref: Ref{Slot: slot}, Born: now, Bytes: 100, New: isNew})
+			}
+			put(flood)
+			queue.Pop(now, 10_000) // sets the price by a row that has not waited
+			for slot := range uint32(flood) {
+				now += 10 * time.Millisecond
+				planner.Created(now, Ref{Slot: slot})
+				put(slot)
+			}
+			for sent := range flood / 2 {
+				now += 10 * time.Millisecond
+				if ticket, _ := queue.Pop(now, 10_000); ticket == hot {
+					return
+				} else if sent%10 == 0 {
+					planner.Written(now, Ref{Slot: hot})
+					put(hot)
+				}
+			}
+			t.Errorf("an often written row that came %dth still waits after %d rows", hot, flood/2)
+		})
+	}
+}
