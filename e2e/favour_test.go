@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,27 +24,45 @@ type rival struct {
 	importance float32
 }
 
-// compete writes and reads the rivals' rows alike, far beyond the budget, and counts the new versions of each that reach a host.
+const rivalRows = 500
+
+// rewrite gives all of a rival's rows new values, and looks them up.
+func (c cluster) rewrite(r rival, publisher *client.Publisher, reader *client.Reader, random *rand.Rand) *client.Rows {
+	batch, weights := client.Batch{Table: r.table}, make([]float32, 128)
+	for number := range rivalRows {
+		for j := range weights {
+			weights[j] = random.Float32()
+		}
+		batch.IDs, batch.Values = append(batch.IDs, idOf(r.first+number)), client.Encode(batch.Values, client.FP16, weights)
+		batch.Importance = append(batch.Importance, r.importance)
+	}
+	_, err := publisher.Publish(c.ctx, batch)
+	c.must(err)
+	answer, err := reader.Lookup(c.ctx, r.table, batch.IDs)
+	c.must(err)
+	return answer
+}
+
+// compete lets every row arrive, and lowers the budget. Then it writes and reads the
+// rivals' rows alike, far beyond that, and counts the new versions of each that reach a host.
 func (c cluster) compete(rivals [2]rival) (arrived [2]int) {
-	const rows, warmUp, counted = 500, 1500, 1500
+	const warmUp, counted, pause = 1500, 1500, 300 * time.Millisecond
 	publisher, reader, random := c.publisher("trainer"), c.reader("europe"), rand.New(rand.NewPCG(1, 2))
-	versions, weights := [2][rows]uint64{}, make([]float32, 128)
-	for total := 0; total < warmUp+counted; time.Sleep(300 * time.Millisecond) {
-		for i, r := range rivals {
-			batch := client.Batch{Table: r.table}
-			for number := range rows {
-				for j := range weights {
-					weights[j] = random.Float32()
-				}
-				batch.IDs, batch.Values = append(batch.IDs, idOf(r.first+number)), client.Encode(batch.Values, client.FP16, weights)
-				batch.Importance = append(batch.Importance, r.importance)
+	var versions [2][]uint64
+	for i, r := range rivals {
+		for versions[i] == nil {
+			if answer := c.rewrite(r, publisher, reader, random); !slices.Contains(answer.Found, false) {
+				versions[i] = answer.Versions
 			}
-			_, err := publisher.Publish(c.ctx, batch)
-			c.must(err)
-			answer, err := reader.Lookup(c.ctx, r.table, batch.IDs)
-			c.must(err)
-			for number, version := range answer.Versions {
-				if answer.Found[number] && version != versions[i][number] {
+			time.Sleep(pause)
+		}
+	}
+	// So thin that it cannot carry all the favoured rows between two rounds, even on a slow machine.
+	c.must(c.SetBudget(c.ctx, "europe", tightBudget/4))
+	for total := -2 * rivalRows; total < warmUp+counted; time.Sleep(pause) { // one round crossed at the old budget
+		for i, r := range rivals {
+			for number, version := range c.rewrite(r, publisher, reader, random).Versions {
+				if version != versions[i][number] {
 					if total++; total > warmUp {
 						arrived[i]++
 					}
@@ -55,18 +74,18 @@ func (c cluster) compete(rivals [2]rival) (arrived [2]int) {
 	return arrived
 }
 
+// The favoured rival is published second, so that coming first cannot be why it wins.
 func TestAFullLinkFavoursWhatIsSaidToMatter(t *testing.T) {
 	t.Parallel()
 	for name, rivals := range map[string][2]rival{
-		"a table's weight":       {{table: "heavy"}, {table: "light"}},
-		"a trainer's importance": {{table: "light", importance: 1000}, {table: "light", first: 1000, importance: 1}},
+		"a table's weight":       {{table: "light"}, {table: "heavy"}},
+		"a trainer's importance": {{table: "light", importance: 1}, {table: "light", first: 1000, importance: 1000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
-			// So thin that it cannot carry all the favoured rows between two rounds, even on a slow machine.
-			plan.Settings, plan.Budget = favourSettings, tightBudget/4
-			if arrived := start(t, plan).compete(rivals); arrived[0] < arrived[1]*3/2 {
-				t.Errorf("%d versions of the favoured rows arrived, and %d of the others", arrived[0], arrived[1])
+			plan.Settings = favourSettings
+			if arrived := start(t, plan).compete(rivals); arrived[1] < arrived[0]*3/2 {
+				t.Errorf("%d versions of the favoured rows arrived, and %d of the others", arrived[1], arrived[0])
 			}
 		})
 	}
