@@ -6,6 +6,10 @@ import "math"
 // is worth 0.7% more staleness. See journal/priority-index.md for the curve.
 const driftWorth = 0.7
 
+// importanceWorth is the same for a trainer's importance, which is a statement and not a guess.
+// Of two equal sets of rows, the one with all the drift goes at most 1 + worth times as often.
+const importanceWorth = 2
+
 // newRowHeadStart, in targets, sends a new row at once though nobody has read
 // it yet. It is finite, so that a flood of new rows does not shut out hot ones.
 const newRowHeadStart = 8
@@ -77,11 +81,15 @@ func (n *norm) observe(drift, age float32, r rates) {
 
 // headStart returns the staleness, in targets, that a row's drift is as bad as.
 func (n *norm) headStart(row *waiting) float32 {
-	switch {
-	case row.measure == absent:
+	worth := float32(driftWorth)
+	switch row.measure {
+	case absent:
 		return newRowHeadStart
-	case n.drift > 0:
-		return driftWorth * float32(float64(row.drift)/n.drift*n.staleness)
+	case byImportance:
+		worth = importanceWorth
+	}
+	if n.drift > 0 {
+		return worth * float32(float64(row.drift)/n.drift*n.staleness)
 	}
 	return 0
 }
