@@ -21,6 +21,8 @@ type Receiver struct {
 	SenderFrontier row.Version
 	// Drained and Restored are those of the last Progress.
 	Drained, Restored bool
+	// Compared says that a Progress has come, and so that the opening comparison is over.
+	Compared bool
 
 	partition *Partition
 	started   bool
@@ -177,7 +179,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	if len(progress.MarkVersions) != len(progress.MarkAgesMs) {
 		return errMalformed
 	}
-	r.promised, r.Drained, r.Restored = to, progress.Drained, progress.Restored
+	r.promised, r.Drained, r.Restored, r.Compared = to, progress.Drained, progress.Restored, true
 	if to > from {
 		r.SenderFrontier = max(r.SenderFrontier, to)
 	}

@@ -78,10 +78,15 @@ func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
 		c.stalling = age-c.lastAge > (now-c.ageAt)/2 && now-c.senderSince > settling.of(target)
 		c.lastAge, c.ageAt = age, now
 	}
+	// A move would begin the comparison again, so one that took longer than a diversion would never end.
+	comparing := current != nil && current.receiver.Started() && !current.receiver.Compared
+	if comparing {
+		c.divertedEnd = now + divertFor.of(target)
+	}
 	if now >= c.divertedEnd {
 		c.divertedTo = ""
 	}
-	stood := c.relief.follow(now, c.importing && relief != "", standing)
+	stood := c.relief.follow(now, c.importing && relief != "" && !comparing, standing)
 	if current == nil {
 		return
 	}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// A comparison holds the frontier still, as a slow link does. A relay that left
+// each sender for that would begin a long one again for ever, and get no row.
+func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
+	for _, comparing := range []bool{true, false} {
+		p, diverted := newPair(t), false
+		p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+			diverted = diverted || view.Diverted != ""
+			return route.Choice{Site: "home", Relief: "west"}
+		}
+		p.origin.Copy(0).Commit(0, 1, []Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
+		p.run(t, 60, func(encoded []byte) []byte {
+			var frame wire.Frame
+			_ = proto.Unmarshal(encoded, &frame)
+			if comparing && slices.ContainsFunc(frame.Messages, func(m *wire.Message) bool { return m.GetDifferences() != nil }) {
+				return nil
+			}
+			return encoded
+		})
+		if diverted == comparing {
+			t.Errorf("still comparing: %t, went round: %t", comparing, diverted)
+		}
+	}
+}
