@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 )
 
@@ -46,15 +47,6 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 	c.awaitExplanation(7, "europe is up to date", "is not known: the row is queued at origin-", "due in")
 	c.SetCut("asia", c.Origins, false)
 	c.awaitExplanation(7, "asia is up to date")
-	var broken int
-	c.await(func() error {
-		broken = c.brokenConnections()
-		told, err := origin.Explain(c.ctx, "items", idOf(bulkRows-1))
-		if err == nil && len(told.Regions[0].Silent) > 0 {
-			err = fmt.Errorf("a relay has not connected again: %v", told)
-		}
-		return err
-	})
 
 	// Minutes' worth of rows for the thinnest link: most are waiting, and the questions must get past them.
 	c.must(c.SetBudget(c.ctx, "asia", 100e3))
@@ -67,15 +59,17 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 	number := bulkRows
 	c.await(func() error {
 		number--
+		logs := map[string]string{}
+		for _, node := range c.Origins {
+			logs[node.Name] = node.Log(wholeLog)
+		}
 		told, err := origin.Explain(c.ctx, "items", idOf(number))
 		c.must(err)
 		asia := told.Regions[0]
 		if told.Origin.Version != trainer.latest(rowName{"items", idOf(number)}).version {
 			t.Fatalf("the origin's version is wrong: %v", told)
 		}
-		if len(asia.Relays) < 2 && c.brokenConnections() == broken {
-			t.Fatalf("a relay that is connected counts as silent: %v", told)
-		}
+		c.checkSilence(told, logs)
 		if len(asia.Relays) < 2 || asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
 			asia.DueIn.AsDuration() < 10*time.Minute-patience || asia.DueIn.AsDuration() > 10*time.Minute {
 			return fmt.Errorf("the row is not waiting: %v", told)
@@ -84,10 +78,19 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 	})
 }
 
-// brokenConnections counts the feeds' connections that the origin has lost. A machine that stalls breaks some.
-func (c cluster) brokenConnections() (count int) {
+// checkSilence fails the test if a relay is silent though its connection to the asking node lasted
+// the whole question. logs are the origin's from before that. A machine that stalls breaks connections.
+func (c cluster) checkSilence(told *freshetv1.ExplainResponse, logs map[string]string) {
 	for _, node := range c.Origins {
-		count += strings.Count(node.Log(10_000), "msg=disconnected")
+		for _, relay := range told.Regions[0].Silent {
+			up, down := "msg=connected peer="+relay+" ", "msg=disconnected peer="+relay+" "
+			before, after := logs[node.Name], node.Log(wholeLog)
+			lasted := strings.LastIndex(before, up) > strings.LastIndex(before, down) && strings.Count(after, down) == strings.Count(before, down)
+			if lasted && node.Name == told.Origin.Node {
+				c.t.Fatalf("%s is connected, and counts as silent: %v", relay, told)
+			}
+		}
 	}
-	return count
 }
+
+const wholeLog = 10_000 // lines
