@@ -69,7 +69,10 @@ func (r *review) reviewOutages(began time.Duration) {
 	for name, host := range r.result.Readiness {
 		dropouts = max(dropouts, len(host.Outages))
 		if len(host.Outages) > 0 && !r.Concerned.Match(name) {
-			bystanders++
+			if bystanders++; bystanders <= 3 {
+				first := host.Outages[0]
+				r.note("%s, a bystander, failed a probe at %v: %s", name, first.From.Round(time.Second), first.Reason)
+			}
 		}
 		if len(host.Outages) > 0 && host.Outages[0].From < began-time.Minute {
 			early++
