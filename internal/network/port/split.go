@@ -70,7 +70,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, 
 	case first[0] == handshakeRecord && p.guard.Credentials != nil:
 		return p.secure(ctx, conn)
 	case string(first[:]) == "PRI":
-		return p.rpc, conn, nil
+		return p.rpc, impatient{conn, stallPatience}, nil
 	}
 	return p.web, conn, nil
 }
@@ -91,6 +91,7 @@ func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn
 		return nil, nil, err
 	}
 	if secured.ConnectionState().NegotiatedProtocol == "h2" {
+		below.Conn = impatient{conn, stallPatience}
 		return p.rpc, gathering{secured, below}, nil
 	}
 	return p.web, secured, nil

@@ -4,12 +4,10 @@ import (
 	"context"
 	"runtime"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/tap"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -26,9 +24,6 @@ const (
 	// callsPerConnection keeps one client from taking all of maxCalls. Past it they
 	// wait in the client, whose deadline or hedge then applies.
 	callsPerConnection = 256
-	// A client that has been silent for so long is pinged, and has as long again to
-	// reply. Closing its connection is the only way to free the answers that it has not read.
-	clientSilence = 15 * time.Second
 )
 
 const (
@@ -50,7 +45,6 @@ func (h *host) serverOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),
 		grpc.MaxConcurrentStreams(callsPerConnection),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: clientSilence, Timeout: clientSilence}),
 		grpc.WriteBufferSize(writeBuffer),
 		grpc.StaticStreamWindowSize(requestWindow),
 		grpc.StaticConnWindowSize(requestWindow),
