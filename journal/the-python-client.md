@@ -13,7 +13,8 @@ Writing the ids' bytes by hand would save those 51 ns, so they go through the li
 attempt, made no difference that we could measure (497,000 to 505,000 rows a second, against 494,000 to 518,000), and was dropped before it was committed.
 
 Those runs had no TLS and a link so narrow that the origin fed almost nothing. With TLS and a region fed in full, on 11 cores of a busy
-machine, the cluster was the limit: 271,000 to 314,000 fp16 rows a second were published, and 745,000 looked up.
+machine, the cluster was the limit: 271,000 to 314,000 fp16 rows a second were published, and 745,000 looked up. On 30 quiet cores the same gave 639,000 to 694,000, and a million.
+Rows of fp32 are twice the bytes, and miss the target at 380,000; with no region to feed they reached 559,000.
 
 **A wrong guess.** On a busy machine we saw 80,000 to 350,000 rows a second, and blamed the interpreter's lock. The kernel's
 scheduling statistics showed that the publishing thread spent half its time waiting for a core, beside the cluster that it was driving.
