@@ -46,3 +46,10 @@ The check for too little traffic failed that run. An earlier `chaos` had passed 
 **Two scenarios were too large for their speed.** At 128 MB the trainer fell 220 real seconds behind in `starvation`, and 23
 in `long-cut`. The lab fails such a run. Both were cut to 32 MB, with the same faults and limits. A review did not accept that for `long-cut`,
 whose void run had also lost five bystander hosts. It has its 128 MB back, and on 28 cores it loses none.
+
+## A clock set back closed a host's connections
+
+`tangle` failed on both topologies, with one bystander that had missed one probe and logged nothing. Hosts had just been given gRPC's keepalive, to drop clients that stop reading.
+That compares readings of the wall clock. After the clock is set back it sees no activity, whatever arrives, and closes every connection 30 s later.
+The same code had passed `tangle` twice before, since a probe has to be in flight at that moment. A deadline on each write now does the job, on the monotonic clock.
+It does not drop a client that reads its socket and only withholds HTTP/2 credit; such answers are freed at their calls' deadlines.

@@ -61,3 +61,10 @@ Its twin got its readers, and was dropped 9 s later. The records end about 10 s 
 
 The growth is about the rate of its answers, so they were probably queued behind a slow network; no profile was taken. A host did not limit the lookups
 that it had in progress. [It does now](a-host-under-overload.md).
+
+## The 20 GB run failed on its own instruments
+
+We sized the slices from a rehearsal in which they were 0.13 s late, with a tenth of the rows and the same rate. With a heap of 13 to 19 GB they stalled for up to 2.9 s,
+against the lab's limit of 2. Their five cores were full in bursts, probably the collector's, and the tunnels took one. The first slice passed the limit within 20 minutes.
+We let the run go on, since lateness hides no wrong answer and there was no machine time for a second. We did not raise the limit.
+A slice's memory grows all through a run, and we added swap on the way. The faults were moved 12 minutes earlier than first planned, before the run, to fit the time that we had.
