@@ -36,7 +36,10 @@ def reader(cluster: Cluster) -> Iterator[Reader]:
 
 @pytest.fixture
 def eventually() -> Callable[[Callable[[], object]], None]:
-    """Repeats a check until it neither raises nor returns False. Rows take a moment to reach the hosts."""
+    """Repeats a check until it neither raises nor returns False. Rows take a moment to reach the hosts.
+
+    Compare long sequences with NumPy. Under CI, pytest explains unequal lists with a diff that can outlast the wait.
+    """
 
     def eventually(check: Callable[[], object]) -> None:
         deadline = time.monotonic() + 60

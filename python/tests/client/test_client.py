@@ -25,7 +25,7 @@ def test_rows_are_served_as_published(publisher, reader, eventually, format):
 
     def check():
         rows = reader.lookup(table, asked)
-        assert rows.found.tolist() == [True] * 1001 + [False]
+        assert np.array_equal(rows.found, [True] * 1001 + [False])
         assert np.array_equal(rows.versions[:-1], versions[places])
         assert np.array_equal(rows.values[:-1], encode(format, weights)[places])
         assert np.array_equal(rows.weights(), [*decode(format, encode(format, weights))[places], [0] * 8])
