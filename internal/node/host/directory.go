@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -221,9 +220,9 @@ func (d *directory) waiting() error {
 }
 
 func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
-	connection, err := grpc.NewClient("passthrough:///"+address, d.credentials.DialOption(), trust.Expect(trust.Relay))
+	connection, err := trust.Dial(trust.Relay, address, askPatience, d.credentials.DialOption())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", address, err)
+		return nil, err
 	}
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, askPatience)

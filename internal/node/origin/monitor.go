@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -78,10 +76,6 @@ func (s *siblings) close() {
 }
 
 func (o *origin) dial(address string) (*grpc.ClientConn, error) {
-	// gRPC's own backoff would hide a restarted node for up to two minutes.
-	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
-	return grpc.NewClient("passthrough:///"+address,
-		o.credentials.DialOption(), trust.Expect(trust.Origin),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)))
+	const patience = 2 * time.Second
+	return trust.Dial(trust.Origin, address, patience, o.credentials.DialOption())
 }

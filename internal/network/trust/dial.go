@@ -1,0 +1,39 @@
+package trust
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// answerWindow is how much a node may send unasked. gRPC would find a size by probing
+// with pings, and keep it so small that every few answers need an update, which wakes the node.
+const answerWindow = 16 << 20
+
+// Scheme begins the target of every connection. It has gRPC hand an address to the dialer as it is.
+const Scheme = "passthrough:///"
+
+// Dial returns a gRPC connection that connects when first used, and under TLS only to a node
+// of the role. A node counts as down if it has not accepted within patience. The options win.
+func Dial(role Role, address string, patience time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	// gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
+	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		Expect(role),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience}),
+		grpc.WithStaticStreamWindowSize(answerWindow),
+		grpc.WithStaticConnWindowSize(answerWindow),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
+	}
+	connection, err := grpc.NewClient(Scheme+address, append(defaults, options...)...)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return connection, nil
+}
