@@ -32,6 +32,7 @@ type routes struct {
 // server is a host as a Reader knows it.
 type server struct {
 	connection *grpc.ClientConn
+	options    []grpc.DialOption
 	ready      atomic.Bool               // by a relay's latest word
 	shunned    atomic.Pointer[time.Time] // until when, after it failed or stalled
 
@@ -107,7 +108,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 			if err != nil {
 				return err
 			}
-			d.servers[host.Address] = &server{connection: connection}
+			d.servers[host.Address] = &server{connection: connection, options: d.options}
 		}
 		server := d.servers[host.Address]
 		server.partitions, server.listed = partitionsOf(host, int(description.Partitions)), now

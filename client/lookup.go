@@ -8,7 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 const (
@@ -30,6 +34,8 @@ type lookup struct {
 	waiting    []*request
 	finished   chan *request
 	failures   []error
+	// unreachable is the hosts whose connection was down.
+	unreachable []*server
 }
 
 // request asks one host for some of a lookup's rows.
@@ -106,6 +112,7 @@ func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
 }
 
 // choose prefers hosts that are thought to be well, and spreads lookups evenly over them.
+// The last resort is a second try of those that were out of reach.
 func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server {
 	var well, doubtful []*server
 	for _, host := range l.routes.holders[p] {
@@ -120,10 +127,15 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 	if len(well) == 0 {
 		well = doubtful
 	}
-	if len(well) == 0 || len(before) >= maxCopies {
-		return nil
+	if len(well) > 0 && len(before) < maxCopies {
+		return well[l.turn%len(well)]
 	}
-	return well[l.turn%len(well)]
+	for i, host := range before {
+		if slices.Contains(l.unreachable, host) && slices.Index(before, host) == i && !slices.Contains(before[i+1:], host) {
+			return host
+		}
+	}
+	return nil
 }
 
 func (l *lookup) send(ctx context.Context, r *request) {
@@ -137,7 +149,11 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	l.waiting = append(l.waiting, r)
 	table, finished := l.rows.Table, l.finished
 	go func() {
-		r.answer, r.err = lookUp(ctx, r.host().connection, table, ids)
+		if slices.Index(r.asked, r.host()) == len(r.asked)-1 {
+			r.answer, r.err = lookUp(ctx, r.host().connection, table, ids)
+		} else {
+			r.answer, r.err = r.host().lookUpAfresh(ctx, table, ids)
+		}
 		select {
 		case finished <- r:
 		case <-ctx.Done():
@@ -145,11 +161,29 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	}()
 }
 
+// lookUpAfresh uses a connection of its own. gRPC fails calls
+// between its attempts to connect, in which time a host may have come back.
+func (s *server) lookUpAfresh(ctx context.Context, table Table, ids []uint64) (*Rows, error) {
+	connection, err := dial(trust.Host, addressOf(s.connection), s.options)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	rows, err := lookUp(ctx, connection, table, ids)
+	if err == nil {
+		s.connection.ResetConnectBackoff()
+	}
+	return rows, err
+}
+
 // finish takes an answer's rows, unless another host was quicker with them.
 func (l *lookup) finish(ctx context.Context, r *request) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(other *request) bool { return other == r })
 	if r.err != nil {
 		l.failures = append(l.failures, r.err)
+		if status.Code(r.err) == codes.Unavailable {
+			l.unreachable = append(l.unreachable, r.host())
+		}
 		l.passOn(ctx, r)
 		return
 	}
