@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // A new leader, or a region that stands in for another, knows nothing of what its
@@ -15,13 +16,6 @@ import (
 
 // historyRows is about how many rows one message of a history covers.
 const historyRows = 2 << 10
-
-// bookmark is a receiver's place in its history.
-type bookmark struct {
-	wanted bool
-	table  int
-	keys   row.Range
-}
 
 // Remember adds lookups of a row to the partition's history.
 func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count float32) {
@@ -34,17 +28,17 @@ func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count
 
 // History returns the next part of the history, which may be empty, if the sender has asked for it.
 func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
-	at, history, tables := &r.told, r.partition.history, r.partition.Rows.Tables()
+	history := r.partition.history
 	span := history.Span(now)
-	if at.wanted = at.wanted && span > 0 && at.table < len(tables); !at.wanted {
+	if r.telling = r.telling && span > 0; !r.telling {
 		return nil
 	}
-	table := tables[at.table]
-	if at.keys.Prefix == 0 {
-		at.keys.Bits = row.RangeBits(table.Len(), historyRows)
+	table, keys := r.told.Next(r.partition.Rows, historyRows, func(table *rowset.Table) bool { return table.Len() > 0 })
+	if r.telling = table != nil; !r.telling {
+		return nil
 	}
 	reports := tally.Pack(table.ID(), prefixBits, func(yield func(row.Key, float32) bool) {
-		for slot := range table.Scan(at.keys.Keys()) {
+		for slot := range table.Scan(keys.Keys()) {
 			count := math.Round(float64(span * history.Rate(now, refOf(table, slot))))
 			if count > 0 && !yield(table.Row(slot).Key, float32(count)) {
 				return
@@ -53,9 +47,6 @@ func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []
 	})
 	for _, report := range reports {
 		report.Span = span
-	}
-	if at.keys.Prefix++; !at.keys.Valid() {
-		at.table, at.keys = at.table+1, row.Range{}
 	}
 	return reports
 }

@@ -34,7 +34,9 @@ type Receiver struct {
 	promised row.Version
 	applied  uint64
 	layer    assembly
-	told     bookmark
+	// telling says that the sender wants more of the history, from told on.
+	telling bool
+	told    rowset.Cursor
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -102,7 +104,7 @@ func (r *Receiver) start(start *wire.Start) error {
 		}
 	}
 	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
-	r.told.wanted = start.WantsHistory
+	r.telling = start.WantsHistory
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
 		return errors.New("a table arrived that the sender would not compare")

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -80,19 +79,13 @@ func (q *Inquiry) release(peer *Peer) bool {
 }
 
 func (c *Copy) describeRow(now time.Duration, question *wire.Question) *wire.Answer {
-	ageOf := func(since time.Duration) int64 {
-		if since == frontier.Never {
-			return -1
-		}
-		return max(0, now-since).Milliseconds()
-	}
 	rows, id, key := c.partition.Rows, row.Table(question.Table), row.Key(question.Key)
 	held := rows.Get(rows.Existing(id), key)
-	answer := &wire.Answer{Version: uint64(held.Version), Found: !held.Deleted(), AgeMs: ageOf(c.asOf())}
+	answer := &wire.Answer{Version: uint64(held.Version), Found: !held.Deleted(), AgeMs: ageSince(now, c.asOf()).Milliseconds()}
 	for _, region := range c.regions {
 		// A relay keeps a feed for a while after another site has taken over, and nothing waits in that.
 		if since, lacks := region.feed.Lacks(id, key); lacks && (region.session != nil || c.options.Self.Role == Origin) {
-			answer.Waits = append(answer.Waits, &wire.Wait{Region: region.site, AgeMs: ageOf(since)})
+			answer.Waits = append(answer.Waits, &wire.Wait{Region: region.site, AgeMs: ageSince(now, since).Milliseconds()})
 		}
 	}
 	return answer

@@ -42,8 +42,8 @@ type NotReady struct {
 	Age time.Duration
 }
 
-// UnknownAge is the age of a frontier that nothing has vouched for.
-const UnknownAge = time.Duration(-1)
+// UnknownAge is the age of a frontier that nothing has vouched for. In milliseconds too it is negative.
+const UnknownAge = -time.Millisecond
 
 func (e *NotReady) Error() string {
 	switch {
@@ -80,10 +80,14 @@ func (c *Copy) ready(now time.Duration) error {
 }
 
 func (c *Copy) age(now time.Duration, version row.Version) time.Duration {
-	if asOf := c.partition.Timeline.AsOf(version); asOf != frontier.Never {
-		return max(0, now-asOf)
+	return ageSince(now, c.partition.Timeline.AsOf(version))
+}
+
+func ageSince(now, since time.Duration) time.Duration {
+	if since == frontier.Never {
+		return UnknownAge
 	}
-	return UnknownAge
+	return max(0, now-since)
 }
 
 func (c *Copy) observe(now time.Duration) {

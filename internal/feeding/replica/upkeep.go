@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // upkeep is what a copy knows of its disk, and the sweep of tombstones that this allows.
@@ -14,9 +15,8 @@ type upkeep struct {
 	saving, saved int64
 
 	// A sweep goes through the tables, one range of keys a tick.
-	sweepTable int
-	sweepKeys  row.Range
-	nextSweep  time.Duration
+	sweep     rowset.Cursor
+	nextSweep time.Duration
 	// still is the frontier, as sweeps have found it since stillSince.
 	still      row.Version
 	stillSince time.Duration
@@ -60,23 +60,13 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 	if now < c.nextSweep {
 		return
 	}
-	tables := c.partition.Rows.Tables()
-	for c.sweepTable < len(tables) && tables[c.sweepTable].Tombstones() == 0 {
-		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
-	}
 	upTo := min(c.durable, c.versionOlderThan(now, 2*c.bound()))
-	if c.sweepTable == len(tables) || upTo == 0 {
-		c.sweepTable, c.sweepKeys, c.nextSweep = 0, row.Range{}, now+c.options.Target/2
+	table, keys := c.sweep.Next(c.partition.Rows, sweptRows, func(table *rowset.Table) bool { return upTo > 0 && table.Tombstones() > 0 })
+	if table == nil {
+		c.nextSweep = now + c.options.Target/2
 		return
 	}
-	table := tables[c.sweepTable]
-	if c.sweepKeys.Prefix == 0 {
-		c.sweepKeys.Bits = row.RangeBits(table.Len(), sweptRows)
-	}
-	c.partition.DropTombstones(table, c.sweepKeys, upTo)
-	if c.sweepKeys.Prefix++; !c.sweepKeys.Valid() {
-		c.sweepTable, c.sweepKeys = c.sweepTable+1, row.Range{}
-	}
+	c.partition.DropTombstones(table, keys, upTo)
 }
 
 // versionOlderThan returns a version that was published at least some time ago.
