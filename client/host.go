@@ -62,9 +62,14 @@ func (h *Host) Tables() []Table { return tablesOf(h.description.Load()) }
 // Holds reports whether a row of a known table lies in the host's shard.
 func (h *Host) Holds(table string, id uint64) bool {
 	description := h.description.Load()
-	known, err := findTable(tablesOf(description), table)
-	count := int(description.Partitions)
-	return err == nil && slices.Contains(partitionsOf(description.Hosts[0], count), partition.Of(known.id().Key(id), count))
+	host, count := description.Hosts[0], int(description.Partitions)
+	i := slices.IndexFunc(description.Tables, func(known *freshetv1.Table) bool { return known.Name == table })
+	if i < 0 || host.ShardIndex >= host.ShardCount {
+		return false
+	}
+	first, end := partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(count)
+	at := partition.Of(tableOf(description.Tables[i]).id().Key(id), count)
+	return first <= at && at < end
 }
 
 // Ready returns nil if the host is answering lookups, and a [*NotReadyError] if it refuses them.
@@ -88,10 +93,15 @@ func (h *Host) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, e
 // Scan yields the host's live rows of a table, a page at a time and in no
 // useful order. An error, such as a [*NotReadyError], is the last thing yielded.
 func (h *Host) Scan(ctx context.Context, table string) iter.Seq2[*Rows, error] {
+	return h.ScanPart(ctx, table, Part{})
+}
+
+// ScanPart is Scan for one part of a table, so that several scanners can share the work.
+func (h *Host) ScanPart(ctx context.Context, table string, part Part) iter.Seq2[*Rows, error] {
 	return func(yield func(*Rows, error) bool) {
 		var token []byte
 		for {
-			page, next, err := h.page(ctx, table, token)
+			page, next, err := h.page(ctx, table, part, token)
 			if !yield(page, err) || len(next) == 0 {
 				return
 			}
@@ -100,12 +110,13 @@ func (h *Host) Scan(ctx context.Context, table string) iter.Seq2[*Rows, error] {
 	}
 }
 
-func (h *Host) page(ctx context.Context, table string, token []byte) (_ *Rows, next []byte, _ error) {
+func (h *Host) page(ctx context.Context, table string, part Part, token []byte) (_ *Rows, next []byte, _ error) {
 	known, err := h.table(ctx, table)
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, &freshetv1.ScanRequest{Table: table, PageToken: token})
+	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
+	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request)
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
 	}

@@ -55,12 +55,27 @@ func (t Table) Width() int { return t.id().Width() }
 
 func (t Table) id() row.Table { return row.NewTable(t.Name, row.Format(t.Format), t.Dimension) }
 
+// Part is one of Count parts of a table, counting from 0. They are about equal, the
+// same on every host, and spread over all shards. The zero value is the whole table.
+type Part struct{ Index, Count uint32 }
+
+// Holds reports whether a row lies in the part.
+func (p Part) Holds(table Table, id uint64) bool {
+	first, last := row.Part(p).Keys()
+	key := table.id().Key(id)
+	return first <= key && key <= last
+}
+
 func tablesOf(description *freshetv1.DescribeResponse) []Table {
 	tables := make([]Table, len(description.Tables))
 	for i, table := range description.Tables {
-		tables[i] = Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
+		tables[i] = tableOf(table)
 	}
 	return tables
+}
+
+func tableOf(table *freshetv1.Table) Table {
+	return Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
 }
 
 func findTable(tables []Table, name string) (Table, error) {

@@ -164,7 +164,11 @@ type ScanRequest struct {
 	// Empty at first, and then the previous page's next_page_token.
 	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// The most rows to return. Zero lets the host choose.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// To scan in parallel, cut the table into parts and give each scanner its own,
+	// counting from 0, on every page. Zero parts is the whole table.
+	Part          uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +220,20 @@ func (x *ScanRequest) GetPageToken() []byte {
 func (x *ScanRequest) GetPageSize() uint32 {
 	if x != nil {
 		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
 	}
 	return 0
 }
@@ -387,12 +405,14 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
 	"\x05found\x18\x03 \x03(\bR\x05found\x12\x18\n" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\tR\x04host\"_\n" +
+	"\x04host\x18\x05 \x01(\tR\x04host\"\x89\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1b\n" +
-	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x96\x01\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\x96\x01\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +

@@ -158,10 +158,10 @@ func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) 
 
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a
 // key on. If there are more it returns where to go on. It is not counted as reads.
-func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
+func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	next, more = c.scan(id, from, limit, found)
+	next, more = c.scan(id, from, last, limit, found)
 	return next, more, c.ready(now())
 }
 
@@ -169,14 +169,14 @@ func (c *Copy) Scan(now func() time.Duration, id row.Table, from row.Key, limit 
 func (c *Copy) List(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, frontier row.Version) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	next, _ = c.scan(id, from, limit, found)
+	next, _ = c.scan(id, from, math.MaxUint64, limit, found)
 	return next, c.partition.Rows.Frontier
 }
 
-func (c *Copy) scan(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, more bool) {
+func (c *Copy) scan(id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool) {
 	rows := c.partition.Rows
 	if table := rows.Existing(id); table != nil {
-		for slot := range table.Scan(from, math.MaxUint64) {
+		for slot := range table.Scan(from, last) {
 			r := table.Row(slot)
 			if limit--; limit < 0 {
 				next, more = r.Key, true

@@ -25,5 +25,11 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
 
 // Partitions lists the shard's partitions, in a cluster of count partitions.
 func (s Shard) Partitions(count int) []ID {
-	return All(count)[s.Index*count/s.Count : (s.Index+1)*count/s.Count]
+	first, end := s.Span(count)
+	return All(count)[first:end]
+}
+
+// Span returns the shard's first partition, and the one after its last.
+func (s Shard) Span(count int) (first, end ID) {
+	return ID(s.Index * count / s.Count), ID((s.Index + 1) * count / s.Count)
 }

@@ -26,3 +26,18 @@ func (r Range) Keys() (first, last Key) {
 // RangeBits returns how many leading bits cut a table into ranges that
 // average at most size rows.
 func RangeBits(rows, size int) int { return bits.Len(uint(rows / size)) }
+
+// Part is one of Count equal spans of keys. The zero value is every key.
+type Part struct{ Index, Count uint32 }
+
+// Valid reports whether p, read from a network, is a part.
+func (p Part) Valid() bool { return p.Index < max(p.Count, 1) }
+
+// Keys returns the first and last key of p.
+func (p Part) Keys() (first, last Key) {
+	width := math.MaxUint64 / Key(max(p.Count, 1))
+	if first = Key(p.Index) * width; p.Index+1 >= p.Count {
+		return first, math.MaxUint64
+	}
+	return first, first + width - 1
+}

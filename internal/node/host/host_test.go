@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -121,6 +123,33 @@ func TestLayersAreServedWholeUpToTheLimit(t *testing.T) {
 	}
 }
 
+func TestThePartsOfAScanMakeUpTheTable(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	values := model(1000, 1)
+	for _, key := range []row.Key{0, math.MaxUint64/3 - 1, math.MaxUint64 / 3, math.MaxUint64} {
+		values[items.ID(key)] = values[1]
+	}
+	r.publish(items, values)
+	host, _ := r.startHost(r.hostOptions(whole))
+	r.await(r.holds(host, "items", values))
+	for index := range uint32(3) {
+		part := client.Part{Index: index, Count: 3}
+		for page, err := range host.ScanPart(t.Context(), "items", part) {
+			r.check(err)
+			for _, id := range page.IDs {
+				if values[id] == nil || !part.Holds(page.Table, id) {
+					t.Errorf("row %d came twice, or is not of part %d", id, index)
+				}
+				delete(values, id)
+			}
+		}
+	}
+	if len(values) > 0 {
+		t.Errorf("%d rows were in no part", len(values))
+	}
+}
+
 func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t)
@@ -132,6 +161,7 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		return err
 	}
 	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: cursor{partition: 0}.token()})
+	_, badPart := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", Part: 2, Parts: 2})
 	for _, test := range []struct {
 		err  error
 		code codes.Code
@@ -141,6 +171,7 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		{lookup("items", items.ID(0)), codes.FailedPrecondition, "in partition 0, outside shard 1/2"},
 		{lookup("items", make([]uint64, freshetv1.MaxLookupRows+1)...), codes.InvalidArgument, "at most 65536"},
 		{badToken, codes.InvalidArgument, "page_token"},
+		{badPart, codes.InvalidArgument, "no such part"},
 	} {
 		if status.Code(test.err) != test.code || !strings.Contains(test.err.Error(), test.text) {
 			t.Errorf("got %v, want %v with %s", test.err, test.code, test.text)

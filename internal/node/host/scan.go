@@ -53,6 +53,11 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 	if err != nil {
 		return nil, err
 	}
+	part := row.Part{Index: request.Part, Count: request.Parts}
+	if !part.Valid() {
+		return nil, status.Error(codes.InvalidArgument, "part: there is no such part: count them from 0 to parts - 1")
+	}
+	first, last := part.Keys()
 	page := &freshetv1.ScanResponse{}
 	var layers [][]byte
 	limit := 1 // a single layer can fill an answer
@@ -63,7 +68,7 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 		}
 		page.Values = page.Values[:0]
 	}
-	next, more, err := held.copies[at.partition].Scan(clock.Now, table, at.key, limit, func(r row.Row) {
+	next, more, err := held.copies[at.partition].Scan(clock.Now, table, max(at.key, first), last, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}

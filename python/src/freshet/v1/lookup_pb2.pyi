@@ -32,14 +32,18 @@ class LookupResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("table", "page_token", "page_size")
+    __slots__ = ("table", "page_token", "page_size", "part", "parts")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
     table: str
     page_token: bytes
     page_size: int
-    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ...) -> None: ...
+    part: int
+    parts: int
+    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("ids", "values", "versions", "lengths", "next_page_token")
