@@ -175,7 +175,10 @@ func (a *attack) roll(ctx context.Context) error {
 	for site, nodes := range bySite {
 		sites.Go(func() error {
 			for _, node := range nodes {
-				if err := errors.Join(a.stop(node)(), node.AwaitReady(ctx, a.clients[site])); err != nil {
+				if err := a.stop(node)(); err != nil {
+					return err
+				}
+				if err := node.AwaitReady(ctx, a.clients[site]); err != nil {
 					return err
 				}
 			}
