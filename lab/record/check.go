@@ -62,21 +62,18 @@ func (r *Record) Check(a Answer) (Verdict, bool) {
 	if r.options.Unversioned {
 		return r.judge(h, q), true
 	}
-	if earlier, backward := h.sight(a); backward {
+	if earlier, backward := h.sight(a, time.Duration(r.horizon.Load())); backward {
 		q.verdict.breach(tally.Forward, "version %d, after the host had served version %d", a.Version, earlier)
 	}
-	if !h.inFlight || a.Version <= h.last().version {
+	if !h.inFlight[h.at] || a.Version <= h.last().version {
 		return r.judge(h, q), true
 	}
-	if h.waiting == nil {
-		h.waiting = new([]question)
-	}
 	q.Value = slices.Clone(q.Value)
-	*h.waiting = append(*h.waiting, q)
+	h.waiting[h.at] = append(h.waiting[h.at], q)
 	return Verdict{}, false
 }
 
-func (r *Record) judge(h *history, q question) Verdict {
+func (r *Record) judge(h history, q question) Verdict {
 	v := q.verdict
 	var i int
 	switch {
@@ -107,7 +104,7 @@ func (r *Record) judge(h *history, q question) Verdict {
 
 // judgeStranger judges an answer that matches no state in the history. It counts
 // as no better than a refusal.
-func (r *Record) judgeStranger(h *history, q question) Verdict {
+func (r *Record) judgeStranger(h history, q question) Verdict {
 	v, oldest := q.verdict, h.states[0]
 	v.Staleness = tally.FailedStaleness
 	switch {
@@ -124,7 +121,7 @@ func (r *Record) judgeStranger(h *history, q question) Verdict {
 	return v
 }
 
-func (h *history) newestWith(hash uint64) int {
+func (h history) newestWith(hash uint64) int {
 	i := len(h.states) - 1
 	for i >= 0 && h.states[i].hash != hash {
 		i--
@@ -133,7 +130,7 @@ func (h *history) newestWith(hash uint64) int {
 }
 
 // identify returns which state an answer is, or -1.
-func (h *history) identify(q question) int {
+func (h history) identify(q question) int {
 	// As of the answer's version the row was in states[certain], or in one of the
 	// doubtful states that follow it up to end.
 	end := sort.Search(len(h.states), func(i int) bool { return h.states[i].version > q.Version })
@@ -157,7 +154,7 @@ func (h *history) identify(q question) int {
 
 // identifyDoubtful looks among states[first:end], whose publishes all failed.
 // A value that can only be one of them proves it published, at that version.
-func (h *history) identifyDoubtful(q question, first, end int) int {
+func (h history) identifyDoubtful(q question, first, end int) int {
 	found, matches := -1, 0
 	for i := first; i < end; i++ {
 		if h.states[i].hash == q.hash {

@@ -4,12 +4,13 @@
 //
 // A row's state is kept as a hash, and only until no host may serve it any
 // more, so memory does not grow with the length of a run while there is a bound.
+// What is kept for each row has no pointers, or the collector would stall the lab.
 package record
 
 import (
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -34,21 +35,35 @@ type Options struct {
 // Record is safe for concurrent use.
 type Record struct {
 	options Options
-	rows    []history
+	// A row is number row/len(stripes) of stripes[row%len(stripes)], which spreads the hot ones.
+	stripes []stripe
+	horizon atomic.Int64
 }
 
-// history is what is known of one row.
+// A stripe has few enough rows to be compacted in a moment. A small model still
+// has leastStripes, so that its lookups rarely meet.
+const stripeRows, leastStripes = 2048, 256
+
+// stripe is the rows that share a lock.
+type stripe struct {
+	sync.Mutex
+	inFlight  []bool
+	states    lists[state]
+	sightings lists[sighting]
+	// waiting has answers that only the outcome of a row's publish in flight can judge.
+	waiting map[int][]question
+}
+
+// history is what is known of one row, for as long as its stripe is locked.
 //
 //  1. states is in the order of sending, and versions never fall along it.
 //  2. states[0] is certain. Until it is pruned, it is the absence before the first write.
 //  3. At most one publish is in flight, and it is that of the last state.
 type history struct {
-	sync.Mutex
-	inFlight  bool
-	states    []state
-	sightings []sighting
-	// waiting has answers that only the outcome of the publish in flight can judge.
-	waiting *[]question
+	*stripe
+	// at is the row's number in the stripe.
+	at     int
+	states []state
 }
 
 // state is one value, or absence, that was sent for a row. It is certain once it
@@ -78,17 +93,26 @@ func hash(value []byte) uint64 {
 
 // New returns the record of so many rows, none of which exists yet.
 func New(rows int, options Options) *Record {
-	return &Record{options: options, rows: make([]history, rows)}
+	r := &Record{options: options, stripes: make([]stripe, max(rows/stripeRows, leastStripes))}
+	each := rows/len(r.stripes) + 1
+	for i := range r.stripes {
+		r.stripes[i] = stripe{
+			inFlight: make([]bool, each), waiting: map[int][]question{},
+			states: newLists(each, state{hash: absent, superseded: never}), sightings: newLists[sighting](each),
+		}
+	}
+	return r
 }
 
+// Advance notes that every answer that is still to be checked was asked for at
+// horizon or later. The record may then forget what can accuse only earlier ones.
+func (r *Record) Advance(horizon time.Duration) { r.horizon.Store(int64(horizon)) }
+
 // lock returns a row's history, locked.
-func (r *Record) lock(row int) *history {
-	h := &r.rows[row]
-	h.Lock()
-	if h.states == nil {
-		h.states = append(make([]state, 0, 2), state{hash: absent, superseded: never})
-	}
-	return h
+func (r *Record) lock(row int) history {
+	s, at := &r.stripes[row%len(r.stripes)], row/len(r.stripes)
+	s.Lock()
+	return history{stripe: s, at: at, states: s.states.of(at)}
 }
 
 // HandOver notes that the trainer has a new value for a row. All that was sent
@@ -106,27 +130,30 @@ func (r *Record) HandOver(row int, now time.Duration) {
 func (r *Record) Send(row int, value []byte, now time.Duration) {
 	h := r.lock(row)
 	defer h.Unlock()
-	if r.options.Bound > 0 && len(h.states) == cap(h.states) {
+	h.inFlight[h.at] = true
+	sent := state{version: h.last().version, hash: hash(value), published: never, superseded: never}
+	h.stripe.states.insert(h.at, len(h.states), sent, func(states []state) []state {
+		if r.options.Bound == 0 {
+			return states
+		}
 		// The second Bound is for lookups and scans that are still under way.
-		h.prune(now - 2*r.options.Bound)
-	}
-	h.inFlight = true
-	h.states = append(h.states, state{version: h.last().version, hash: hash(value), published: never, superseded: never})
+		return prune(states, now-2*r.options.Bound)
+	})
 }
 
-func (h *history) last() *state { return &h.states[len(h.states)-1] }
+func (h history) last() *state { return &h.states[len(h.states)-1] }
 
 // prune forgets the states that had been replaced by the given time.
-func (h *history) prune(before time.Duration) {
+func prune(states []state, before time.Duration) []state {
 	keep := 0
-	for i, s := range h.states {
+	for i, s := range states {
 		if s.published < before {
 			keep = i
 		} else if s.certain() {
 			break
 		}
 	}
-	h.states = slices.Delete(h.states, 0, keep)
+	return states[keep:]
 }
 
 // Settle ends a row's publish with the version acknowledged, or with zero if
@@ -135,7 +162,7 @@ func (h *history) prune(before time.Duration) {
 func (r *Record) Settle(row int, version uint64, now time.Duration) ([]Verdict, error) {
 	h := r.lock(row)
 	defer h.Unlock()
-	h.inFlight = false
+	h.inFlight[h.at] = false
 	var err error
 	if sent := h.last(); version != 0 {
 		if version <= sent.version && !r.options.Unversioned {
@@ -143,14 +170,11 @@ func (r *Record) Settle(row int, version uint64, now time.Duration) ([]Verdict, 
 		}
 		sent.version, sent.published = max(version, sent.version), now
 	}
-	if h.waiting == nil {
-		return nil, err
-	}
 	var verdicts []Verdict
-	for _, q := range *h.waiting {
+	for _, q := range h.waiting[h.at] {
 		verdicts = append(verdicts, r.judge(h, q))
 	}
-	h.waiting = nil
+	delete(h.waiting, h.at)
 	return verdicts, err
 }
 

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -169,9 +170,61 @@ func TestHistoryIsBoundedAndWhatItForgotIsTooOld(t *testing.T) {
 		s.publish(at, "a", uint64(at))
 		s.expect(answer(1, at, at, "a", uint64(at)), 0)
 	}
-	if h := &s.record.rows[0]; len(h.states) > 500 || len(h.sightings) > keptSightings {
-		t.Errorf("%d states and %d sightings are kept", len(h.states), len(h.sightings))
+	if h := &s.record.stripes[0]; len(h.states.of(0)) > 500 || len(h.sightings.of(0)) > keptSightings {
+		t.Errorf("%d states and %d sightings are kept", len(h.states.of(0)), len(h.sightings.of(0)))
 	}
 	s.expect(answer(2, 10_000, 10_000, "a", 9_899), 100)
 	s.expect(answer(3, 10_000, 10_000, "a", 5), 900, tally.Fresh)
+}
+
+// Hosts answer with any of a row's last few versions, to lookups that take up to five
+// seconds. A record that is told the horizon must accuse exactly those that one accuses
+// which forgets nothing, and end up smaller.
+func TestForgettingSightingsChangesNoVerdict(t *testing.T) {
+	const rows, hosts, longest = 4 * leastStripes, 5, 5
+	options := Options{Error: func(int, []byte) float64 { return 0 }}
+	told, untold, random := New(rows, options), New(rows, options), rand.New(rand.NewPCG(1, 1))
+	backward := 0
+	for now := longest; now < 100; now++ {
+		told.Advance(seconds(now - longest))
+		for range rows * hosts / 2 {
+			a := answer(random.Uint32N(hosts), now-random.IntN(longest+1), now, "", uint64(now/2+random.IntN(4)))
+			a.Row = random.IntN(rows)
+			got, _ := told.Check(a)
+			if want, _ := untold.Check(a); !slices.Equal(got.Broken, want.Broken) {
+				t.Fatalf("%+v broke %v, want %v", a, got.Broken, want.Broken)
+			}
+			backward += len(got.Broken)
+		}
+	}
+	size := func(r *Record) (sightings int) {
+		for row := range rows {
+			h := r.lock(row)
+			sightings += len(h.sightings.of(h.at))
+			h.Unlock()
+		}
+		return sightings
+	}
+	if backward < rows || size(told) >= size(untold) {
+		t.Errorf("%d answers went backward, and %d of %d sightings were kept", backward, size(told), size(untold))
+	}
+}
+
+func TestListsKeepTheirItemsThroughMoves(t *testing.T) {
+	const count = 50
+	l, want, random := newLists(count, 0), make([][]int, count), rand.New(rand.NewPCG(1, 1))
+	for list := range want {
+		want[list] = []int{0}
+	}
+	for item := range 5000 {
+		list := random.IntN(1 + random.IntN(count))
+		position := random.IntN(len(want[list]) + 1)
+		l.insert(list, position, item, func(items []int) []int { return items })
+		want[list] = slices.Insert(want[list], position, item)
+		for list := range want {
+			if !slices.Equal(l.of(list), want[list]) {
+				t.Fatalf("after item %d, list %d is %v, want %v", item, list, l.of(list), want[list])
+			}
+		}
+	}
 }

@@ -38,14 +38,12 @@ func (t *Traffic) read(ctx context.Context, r *region, length time.Duration) {
 	}
 	var lookups sync.WaitGroup
 	defer lookups.Wait()
-	var worstLag time.Duration
-	defer t.update(func(r *tally.Result) { r.ReaderLag = max(r.ReaderLag, worstLag) })
 	for due := r.audience.Gap(rate); due < length; due += r.audience.Gap(rate) {
 		lag, ok := t.sleepUntil(ctx, due)
 		if !ok {
 			return
 		}
-		worstLag = max(worstLag, lag)
+		t.readerLag.note(lag)
 		rows := r.audience.Lookup(due)
 		lookups.Go(func() { t.lookUp(ctx, asker{source: tally.Reader, region: r.name, reader: r.reader}, rows) })
 	}
@@ -63,7 +61,8 @@ type asker struct {
 // lookUp asks for rows of one table, and has each answer judged and counted.
 // It returns an answer for each row, also if the lookup failed.
 func (t *Traffic) lookUp(ctx context.Context, who asker, rows []int) []Answer {
-	sent := t.now()
+	sent, end := t.begin()
+	defer end()
 	answers := t.ask(ctx, who.reader, rows, lookupTimeout)
 	if ctx.Err() == nil {
 		t.judge(who, rows, answers, sent)

@@ -81,7 +81,8 @@ func (t *Traffic) scanTable(ctx context.Context, m member, table string, batch f
 	defer cancel()
 	silence := time.AfterFunc(scanSilence, cancel)
 	defer silence.Stop()
-	sent := t.now()
+	sent, end := t.begin()
+	defer end()
 	var rows []int
 	var own []Answer
 	return m.Scan(ctx, table, func(answers []Answer) {

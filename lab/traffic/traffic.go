@@ -49,10 +49,11 @@ type Traffic struct {
 	// start is model time zero. Before it, model time stands still.
 	start atomic.Pointer[time.Time]
 
-	// trainerLag is copied into the result whenever that is used.
-	trainerLag atomic.Int64
+	// The lags are copied into the result whenever that is used.
+	trainerLag, readerLag worst
 	// named finds a *host by its name.
-	named sync.Map
+	named     sync.Map
+	questions questions
 
 	// Every answer queues for mu, so what keeps a schedule must not take it.
 	mu      sync.Mutex
@@ -60,6 +61,15 @@ type Traffic struct {
 	regions []*region
 	// hosts has every host ever seen, by number.
 	hosts []*host
+}
+
+// worst is the longest of some durations.
+type worst struct{ atomic.Int64 }
+
+func (w *worst) note(d time.Duration) {
+	for old := w.Load(); int64(d) > old && !w.CompareAndSwap(old, int64(d)); {
+		old = w.Load()
+	}
 }
 
 // New draws the model.
@@ -77,7 +87,7 @@ func New(options Options) (*Traffic, error) {
 	if options.ReadRate == 0 {
 		options.ReadRate = max(float64(model.WholeRows())/200, 500)
 	}
-	t := &Traffic{options: options, model: model, result: tally.NewResult()}
+	t := &Traffic{options: options, model: model, result: tally.NewResult(), questions: questions{sent: map[*time.Duration]bool{}}}
 	t.record = record.New(model.Rows(), record.Options{Bound: options.Bound, Unversioned: options.Unversioned, Error: model.Error})
 	return t, nil
 }
@@ -117,7 +127,7 @@ func (t *Traffic) Peek(look func(*tally.Result)) { t.update(look) }
 func (t *Traffic) update(change func(*tally.Result)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.result.TrainerLag = time.Duration(t.trainerLag.Load())
+	t.result.TrainerLag, t.result.ReaderLag = time.Duration(t.trainerLag.Load()), time.Duration(t.readerLag.Load())
 	change(t.result)
 }
 

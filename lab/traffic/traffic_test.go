@@ -208,3 +208,19 @@ populations:
 		t.Errorf("a row was %.0f s stale, though a publish takes 20 s and hosts 10 s", worst)
 	}
 }
+
+func TestTheHorizonWaitsForTheOldestQuestion(t *testing.T) {
+	play(t, small, func(r *rig) {
+		r.west.answer = func(_ string, a Answer) Answer {
+			if asked := r.traffic.now(); r.during(50, 51) {
+				time.Sleep(10 * time.Millisecond)
+				if horizon := r.traffic.horizon(); horizon > asked {
+					t.Errorf("the horizon is at %v, but a lookup of %v is still open", horizon, asked)
+				}
+			} else if r.during(100, 101) && r.traffic.horizon() < 99*time.Second {
+				t.Errorf("the horizon stayed at %v", r.traffic.horizon())
+			}
+			return a
+		}
+	})
+}

@@ -52,6 +52,7 @@ func (t *Traffic) train(ctx context.Context, length time.Duration) {
 		t.outbox.handOver(updates, due)
 		rows += int64(len(updates))
 		t.outbox.dispatch(ctx)
-		t.trainerLag.Store(max(t.trainerLag.Load(), int64(t.real(t.now()-due))))
+		t.trainerLag.note(t.real(t.now() - due))
+		t.record.Advance(t.horizon())
 	}
 }
