@@ -48,8 +48,6 @@ type Drive struct {
 
 // Run loads the slice, plays it and writes the result. The cluster must be empty of its rows.
 func (d *Drive) Run(ctx context.Context) error {
-	// Most of the heap is weights that live to the end, so the default would double it for nothing.
-	debug.SetGCPercent(25)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s, laws, roster, err := d.Load()
@@ -57,6 +55,7 @@ func (d *Drive) Run(ctx context.Context) error {
 		return err
 	}
 	d.roster = roster
+	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
 	if d.as, err = d.Certs.Roles(); err != nil {
 		return err
 	}
@@ -88,6 +87,13 @@ func (d *Drive) Run(ctx context.Context) error {
 		Index: d.Slice.Index, Count: d.Slice.Count, Run: machine.Describe(s.Setting), Start: start, Length: s.Length(),
 		Result: result, Calls: d.calls.Since(start),
 	}.write(d.Out)
+}
+
+// collectOften keeps a large slice's garbage to a twentieth of its heap. That heap lives to the
+// end and has few pointers, so doubling it would gain nothing, and a collection costs little.
+func collectOften(sliceBytes int64) {
+	const small = 128 << 20
+	debug.SetGCPercent(int(max(100*small/max(sliceBytes, small), 5)))
 }
 
 func (d *Drive) origins() []string {
@@ -138,6 +144,7 @@ func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) 
 			return err
 		}
 		context.AfterFunc(ctx, func() { host.Close() })
+		host.Part = d.Slice.Part()
 		t.AddHost(region, member.Name, host)
 	}
 	reader, err := traffic.DialReader(ctx, d.roster.Of(scenario.Relay, region).Addresses(), d.as.Reader)

@@ -101,13 +101,17 @@ func answersOf(rows *client.Rows) []Answer {
 }
 
 // FreshetHost is a Host made of Freshet's public client.
-type FreshetHost struct{ *client.Host }
+type FreshetHost struct {
+	*client.Host
+	// Part is what Scan reads of each table. The slices of a run read all parts between them.
+	Part client.Part
+}
 
 // DialHost connects to one host, which need not be ready.
 func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (FreshetHost, error) {
 	return untilUp(ctx, func() (FreshetHost, error) {
 		host, err := client.DialHost(ctx, address, options...)
-		return FreshetHost{host}, err
+		return FreshetHost{Host: host}, err
 	})
 }
 
@@ -119,7 +123,7 @@ func (h FreshetHost) Lookup(ctx context.Context, table string, ids []uint64) ([]
 
 // Scan implements Host.
 func (h FreshetHost) Scan(ctx context.Context, table string, batch func([]Answer)) error {
-	for rows, err := range h.Host.Scan(ctx, table) {
+	for rows, err := range h.ScanPart(ctx, table, h.Part) {
 		if err != nil {
 			return err
 		}

@@ -42,5 +42,6 @@ type Host interface {
 	// Holds reports whether a row belongs on the host.
 	Holds(table string, id uint64) bool
 	// Scan passes on all the rows of a table that the host has, in batches.
+	// It may leave out those that another slice's scan passes on.
 	Scan(ctx context.Context, table string, batch func([]Answer)) error
 }

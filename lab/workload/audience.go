@@ -25,8 +25,8 @@ func (m *Model) NewAudience(region string) *Audience {
 	a := &Audience{model: m, dice: newDice(m.seed ^ xxh3.HashString(region))}
 	for _, p := range m.populations {
 		a.ranks = append(a.ranks, newUrn(p.rows, func(rank int) float64 {
-			taste := a.dice.at(forReadRate, m.serial(p, rank)).NormFloat64()
-			return popularity(m.whole(rank), p.wholeRows, p.Reads.Skew) * math.Exp(p.Reads.Spread*taste)
+			taste := a.dice.at(forReadRate, p.serial(rank)).NormFloat64()
+			return popularity(p.whole(rank), p.wholeRows, p.Reads.Skew) * math.Exp(p.Reads.Spread*taste)
 		}))
 	}
 	a.populations = newUrn(len(m.populations), func(i int) float64 {

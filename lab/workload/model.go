@@ -13,21 +13,6 @@ import (
 // initialDeviation is the standard deviation of a weight before any training.
 const initialDeviation = 0.1
 
-// Slice is the share of a model that one process owns: in each population, the
-// rows whose position leaves the remainder Index when divided by Count.
-// The zero value is the whole model.
-type Slice struct{ Index, Count int }
-
-// UnmarshalText reads a slice written as "0/4".
-func (s *Slice) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text), "%d/%d", &s.Index, &s.Count); err != nil || s.Index < 0 || s.Index >= s.Count {
-		return fmt.Errorf("slice %q: write i/n, with i from 0 to n-1", text)
-	}
-	return nil
-}
-
-func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
-
 // Model is the trainer's fp32 state of one slice. Its rows are numbered from
 // zero. Only Train needs a single caller; the rest is safe for concurrent use.
 type Model struct {
@@ -50,6 +35,7 @@ type population struct {
 	// firstSerial. This slice has rows of them, numbered from firstRow.
 	wholeRows, firstSerial int
 	rows, firstRow         int
+	owned                  owned
 
 	weights    []float32
 	absent     []bool
@@ -107,7 +93,9 @@ func (m *Model) layOut(spec Population, table Table, bytes float64) (*population
 	if p.wholeRows <= 0 || p.dimension <= 0 {
 		return nil, fmt.Errorf("population %s would be empty: use a larger size", spec.Name)
 	}
-	p.rows = (p.wholeRows - m.slice.Index + m.slice.Count - 1) / m.slice.Count
+	part, served := m.slice.Part(), client.Table{Name: table.Name, Format: format, Dimension: table.Dimension}
+	p.owned = newOwned(p.wholeRows, func(position int) bool { return part.Holds(served, m.id(uint64(p.firstSerial+position))) })
+	p.rows = len(p.owned.positions)
 	m.wholeRows += p.wholeRows
 	m.rows += p.rows
 	return p, nil
@@ -125,7 +113,7 @@ func (m *Model) initialize(p *population) {
 		workers.Go(func() {
 			d, sum := newDice(m.seed), 0.0
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
-				serial := m.serial(p, i)
+				serial := p.serial(i)
 				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
 				sum += addNoise(p.row(i), d.at(forWeights, serial), initialDeviation)
 			}
@@ -156,10 +144,12 @@ func addNoise(weights []float32, d *dice, deviation float64) (growth float64) {
 func (p *population) row(i int) []float32 { return p.weights[i*p.dimension:][:p.dimension] }
 
 // whole turns a position or a rank in this slice into one in the whole population.
-func (m *Model) whole(i int) int { return i*m.slice.Count + m.slice.Index }
+func (p *population) whole(i int) int { return p.owned.positions[i] }
 
 // serial numbers a row in the whole model, whichever way that is sliced.
-func (m *Model) serial(p *population, i int) uint64 { return uint64(p.firstSerial + m.whole(i)) }
+func (p *population) serial(i int) uint64 { return uint64(p.firstSerial + p.whole(i)) }
+
+func (m *Model) id(serial uint64) uint64 { return scatter(serial + scatter(^m.seed)) }
 
 // locate returns a row's population, and its position there.
 func (m *Model) locate(row int) (*population, int) {
@@ -181,44 +171,13 @@ func (m *Model) WholeRows() int { return m.wholeRows }
 // Name returns the table and the id under which a row is published.
 func (m *Model) Name(row int) (table string, id uint64) {
 	p, i := m.locate(row)
-	return p.Table, scatter(m.serial(p, i) + scatter(^m.seed))
+	return p.Table, m.id(p.serial(i))
 }
 
 // Population returns the name of a row's population.
 func (m *Model) Population(row int) string {
 	p, _ := m.locate(row)
 	return p.Name
-}
-
-// Ownership says what an id is to a slice.
-type Ownership uint8
-
-// An id is of this slice, of another slice, or of no row of the model.
-const (
-	Own Ownership = iota
-	Foreign
-	Unknown
-)
-
-// Find is the inverse of Name. The row is meaningful only if it is Own.
-func (m *Model) Find(table string, id uint64) (row int, ownership Ownership) {
-	serial := gather(id) - scatter(^m.seed)
-	if serial >= uint64(m.wholeRows) {
-		return 0, Unknown
-	}
-	for _, p := range m.populations {
-		position := int(serial) - p.firstSerial
-		if position < 0 || position >= p.wholeRows {
-			continue
-		}
-		if p.Table != table {
-			return 0, Unknown
-		}
-		if position%m.slice.Count == m.slice.Index {
-			return p.firstRow + position/m.slice.Count, Own
-		}
-	}
-	return 0, Foreign
 }
 
 // Value returns a row's current value as it is published, or nil if it has none.

@@ -23,7 +23,7 @@ type hit struct{ rank, times int }
 // The cost follows the writes, not the size of the model.
 func (m *Model) Train() []Update {
 	var updates []Update
-	t := trainer{Model: m, dice: newDice(m.seed).at(forWrites, uint64(m.whole(m.second))), fixed: newDice(m.seed)}
+	t := trainer{Model: m, dice: newDice(m.seed).at(forWrites, uint64(m.second*m.slice.Count+m.slice.Index)), fixed: newDice(m.seed)}
 	for _, p := range m.populations {
 		shift := p.Writes.Move.shift(time.Duration(m.second)*time.Second, p.rows)
 		for _, h := range drawHits(t.dice, p.writes) {
@@ -57,7 +57,7 @@ func drawHits(d *dice, writes urn) []hit {
 }
 
 func (m *Model) writeRate(p *population, rank int) float64 {
-	return p.writeScale * popularity(m.whole(rank), p.wholeRows, p.Writes.Skew)
+	return p.writeScale * popularity(p.whole(rank), p.wholeRows, p.Writes.Skew)
 }
 
 // trainer runs one second of training.
@@ -75,7 +75,7 @@ func (t trainer) write(p *population, i int, h hit) bool {
 	if p.absent[i] = t.dice.Float64() < p.Writes.Deletes; p.absent[i] {
 		return existed
 	}
-	serial := t.serial(p, i)
+	serial := p.serial(i)
 	deviation := initialDeviation * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {
 		deviation /= math.Sqrt(1 + adagradHistory*t.writeRate(p, h.rank))
