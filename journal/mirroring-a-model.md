@@ -20,6 +20,8 @@ A hook would also miss tied weights, and the rows that other data-parallel ranks
   for a million fp16 rows of 64 weights, off the training thread. Such an optimizer already visits the whole table in
   each step. A move too small to survive rounding is not sent. A hash of each row would be smaller, but could lose a change.
 - Autograd's version counter shows edits between steps, such as loading a checkpoint, and makes every row suspect.
+  At first we took all edits *within* a step for the optimizer's, and so lost what a hook changed, such as a decay of the whole table.
+  The three optimizers edit a weight once, so any further edit now makes every row suspect too.
 
 **Who copies the rows.** A thread that reads during a step could publish half an update, which no version of the model
 contained. Copying in the optimizer's hook avoids that, but leaves the last changes unpublished when the stream of examples

@@ -1,7 +1,7 @@
 """Which rows of a table have changed since they were published."""
 
 from collections.abc import Iterator
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,13 @@ from freshet.table import Table
 _BLOCK = 1 << 20
 
 
+class Revision(NamedTuple):
+    """Where weights are stored, and how often they have been edited there."""
+
+    address: int
+    edits: int
+
+
 class Source(Protocol):
     """The trainer's weights for one table, or for this process's shard of it."""
 
@@ -24,8 +31,8 @@ class Source(Protocol):
     def read(self, rows: Positions) -> NDArray[np.float32]:
         """Returns a copy of some rows."""
 
-    def revision(self) -> object:
-        """Returns something that differs after the weights were edited in place."""
+    def revision(self) -> Revision:
+        """Differs after the weights were edited or replaced."""
 
 
 class Changes:
@@ -69,6 +76,10 @@ class Changes:
         if revision != self._revision:
             self._revision = revision
             self.suspect_all()
+
+    def edited_once(self) -> bool:
+        """Reports whether a step's own update is all that has happened since it began."""
+        return self.source.revision() == (self._revision.address, self._revision.edits + 1)
 
     def accept_edits(self) -> None:
         """Ends a step whose changes have all been marked."""

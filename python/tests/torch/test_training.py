@@ -13,6 +13,7 @@ from torch import nn, optim
 
 import freshet.torch
 from freshet import FencedError, Publisher
+from freshet.changes import Changes
 from freshet.torch.sources import Matrix
 
 ROWS = 300
@@ -78,6 +79,17 @@ def test_no_change_is_lost_whatever_the_optimizer(publisher, served, sparse, mak
     served(users=model.users, items=model.items)
 
 
+@pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+@pytest.mark.parametrize("make_optimizer", [optim.SGD, optim.Adagrad, optim.SparseAdam])
+def test_a_sparse_step_needs_no_comparing(publisher, monkeypatch, make_optimizer):
+    model = make_model()
+    optimizer = make_optimizer([model.users.weight], lr=0.1)
+    monkeypatch.setattr(Changes, "suspect_all", lambda _: pytest.fail("the whole table was to be compared"))
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}):
+        for _ in range(3):
+            step(model, optimizer)
+
+
 @pytest.mark.parametrize("sparse", [True, False])
 def test_only_rows_that_moved_are_published_and_changes_merge(publisher, sparse):
     model = make_model(sparse)
@@ -113,6 +125,25 @@ def test_changes_from_outside_the_optimizer_are_not_lost(publisher, served):
         model.items.weight.data[7] = 1
         mirror.mark("items")
     served(items=model.items)
+
+
+@pytest.mark.parametrize("when", ["pre", "post"])
+def test_what_a_hook_changes_within_a_step_is_not_lost(publisher, served, when):
+    model = make_model()
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+
+    @torch.no_grad()
+    def decay(*_):
+        model.users.weight.mul_(0.9)
+
+    if when == "post":
+        optimizer.register_step_post_hook(decay)
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}) as mirror:
+        if when == "pre":
+            optimizer.register_step_pre_hook(decay)
+        mirror.flush()
+        step(model, optimizer)
+    served(users=model.users)
 
 
 def test_statistics_gathered_without_a_step_are_not_lost(publisher, reader, eventually):

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch import nn
 
 from freshet.arrays import Positions, as_numpy
-from freshet.changes import Changes
+from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
 
 
@@ -24,10 +24,10 @@ class Matrix:
         weight = self._weight().detach()
         return as_numpy(weight.index_select(0, torch.from_numpy(rows).to(weight.device)))
 
-    def revision(self) -> object:
+    def revision(self) -> Revision:
         # The last one is held until now, or a weight that is replaced or computed could get its address.
         self._last = self._weight().detach()
-        return _revision(self._last)
+        return Revision(self._last.data_ptr(), self._last._version)  # autograd counts every edit in place
 
 
 class Layers:
@@ -42,9 +42,9 @@ class Layers:
     def read(self, rows: Positions) -> NDArray[np.float32]:
         return np.concatenate([as_numpy(tensor).ravel() for tensor in dense_tensors(self._module)])[np.newaxis]
 
-    def revision(self) -> object:
+    def revision(self) -> Revision:
         """Layers are compared in every round, since not all their edits are counted."""
-        return None
+        return Revision(0, 0)
 
 
 def track_layers(table: Table, module: nn.Module) -> Changes:
@@ -70,7 +70,3 @@ def dense_tensors(module: nn.Module) -> list[torch.Tensor]:
         if tensor.is_floating_point() and name not in part._non_persistent_buffers_set
     }
     return [named[name] for name in sorted(named)]
-
-
-def _revision(tensor: torch.Tensor) -> tuple[int, int]:
-    return tensor.data_ptr(), tensor._version  # autograd counts every edit in place

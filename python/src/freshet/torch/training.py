@@ -73,7 +73,7 @@ class OptimizerMirror(Mirror):
             gradient = module.weight.grad
             if module.weight not in groups or gradient is None:
                 changes.notice_edits()
-            elif _moves_only_its_rows(gradient, optimizer, groups[module.weight]):
+            elif _moves_only_its_rows(gradient, optimizer, groups[module.weight]) and changes.edited_once():
                 changes.mark(gradient._indices()[0].cpu().numpy())
             else:
                 changes.suspect_all()
