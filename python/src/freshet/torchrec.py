@@ -74,6 +74,7 @@ class TrackerMirror(Mirror):
             looked_up = self._tracker.get_unique_ids(CONSUMER)
             self._tracker.step()  # Lookups made after a read, in the same step of the tracker, are never reported.
             for name, changes in self._tracked:
+                changes.notice_edits()  # A fused kernel's are not counted, so these are the trainer's own.
                 if name is None:
                     changes.suspect_all()
                 elif name in looked_up:

@@ -101,6 +101,9 @@ def main(rank, kind, folder, origins):
         mirror.flush()
         sharded.load_state_dict(doubled(sharded.state_dict()))
         mirror.flush()
+        with mirror.step():
+            sharded.load_state_dict(doubled(sharded.state_dict()))
+        mirror.flush()
         for _ in range(20):
             with mirror.step():
                 optimizer.zero_grad()
