@@ -93,6 +93,7 @@ type Node struct {
 	report  []byte
 	weights map[row.Table]float64
 	lending
+	senders
 }
 
 // New returns a node that holds no partition yet.

@@ -27,9 +27,12 @@ type Peer struct {
 	remote Identity
 	wake   func()
 	opened time.Duration
-	closed atomic.Bool
-	offer  atomic.Pointer[offer] // the remote's
-	heard  atomic.Int64          // when its last frame came
+	// Nothing is sent before quietUntil.
+	quietUntil time.Duration
+	closed     atomic.Bool
+	offer      atomic.Pointer[offer] // the remote's
+	senders    atomic.Uint32         // the remote's count of this site
+	heard      atomic.Int64          // when its last frame came
 
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
@@ -52,6 +55,7 @@ type Peer struct {
 
 	nextPing, nextReport time.Duration
 	offerSent            *offer
+	sendersSent          uint32
 }
 
 // Connect adds a peer. wake, which must not block, says that Next may have something to send.
@@ -59,6 +63,9 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{node: n, remote: remote, wake: wake, opened: now, nextPing: now, nextReport: now}
 	p.offer.Store(&offer{})
 	n.mu.Lock()
+	if n.isUnlisted(remote) {
+		p.quietUntil = now + notice
+	}
 	// Newest first: of two connections to one node, the older is probably dead.
 	n.setPeers(append([]*Peer{p}, n.peers...))
 	n.mu.Unlock()
@@ -125,6 +132,9 @@ func (p *Peer) receiveHeader(now time.Duration, frame *wire.Frame) error {
 	if frame.Offer != nil {
 		p.offer.Store(offerFrom(frame.Offer))
 	}
+	if frame.Senders != 0 && p.remote.Role != Host {
+		p.senders.Store(frame.Senders)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.outbox) > p.outboxLimit() {
@@ -179,5 +189,6 @@ func (n *Node) setPeers(peers []*Peer) {
 		}
 	}
 	n.peers = peers
+	n.countSenders()
 	n.reach.Store(int32(len(sites)))
 }

@@ -53,6 +53,9 @@ func (o *Options) pingEvery() time.Duration { return min(maxPingEvery, o.Target/
 // it only when the frame can leave at once. bytesPerSecond is the connection's
 // share of its link, or +Inf.
 func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte {
+	if now < p.quietUntil {
+		return dst
+	}
 	goal := p.turnBytes(bytesPerSecond)
 	if p.remote.Role == Host {
 		goal = min(goal, hostTurnBytes)
@@ -97,6 +100,7 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 	p.node.mu.Lock()
 	report := p.node.report
 	p.node.mu.Unlock()
+	senders := p.sendersToTell()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.rate, t.ping, t.pingArrived = bytesPerSecond, p.ping, p.pingArrived
@@ -106,6 +110,9 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 		if upstream := p.remote.Role == options.Self.Role-1; upstream && t.now >= p.nextReport && report != nil {
 			frame.Report, p.nextReport = report, t.now+reportEvery
 		}
+	}
+	if senders != p.sendersSent {
+		frame.Senders, p.sendersSent = senders, senders
 	}
 	if p.lacksRoutes() || frame.Ping != 0 && p.lacksAges() {
 		p.offerSent = p.node.offer.Load()
@@ -120,9 +127,10 @@ func (p *Peer) header(t *turn, bytesPerSecond float64) *wire.Frame {
 }
 
 func (p *Peer) tick(now time.Duration) {
+	senders := p.sendersToTell()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now >= p.nextPing || p.lacksRoutes() {
+	if now >= p.nextPing || p.lacksRoutes() || senders != p.sendersSent {
 		p.wake()
 	}
 }

@@ -37,9 +37,11 @@ type Frame struct {
 	// Replaces the last offer.
 	Offer *Offer `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	// The node's status, on its way to the origin.
-	Report        []byte     `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Messages      []*Message `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
-	Backing       *Backing   `protobuf:"bytes,7,opt,name=backing,proto3" json:"backing,omitempty"`
+	Report   []byte     `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Messages []*Message `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
+	Backing  *Backing   `protobuf:"bytes,7,opt,name=backing,proto3" json:"backing,omitempty"`
+	// How many origin nodes or relays the sender knows of in the receiver's site. Zero is no change.
+	Senders       uint32 `protobuf:"varint,8,opt,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *Frame) GetBacking() *Backing {
 		return x.Backing
 	}
 	return nil
+}
+
+func (x *Frame) GetSenders() uint32 {
+	if x != nil {
+		return x.Senders
+	}
+	return 0
 }
 
 // Backing is a vote that a relay may spend shares of its region's budgets; see package loan.
@@ -1918,7 +1927,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xf8\x01\n" +
+	"wire.proto\x12\ffreshet.wire\"\x92\x02\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -1926,7 +1935,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\v2\x13.freshet.wire.OfferR\x05offer\x12\x16\n" +
 	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
 	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\x12/\n" +
-	"\abacking\x18\a \x01(\v2\x15.freshet.wire.BackingR\abacking\"M\n" +
+	"\abacking\x18\a \x01(\v2\x15.freshet.wire.BackingR\abacking\x12\x18\n" +
+	"\asenders\x18\b \x01(\rR\asenders\"M\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1c\n" +

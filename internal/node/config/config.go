@@ -136,6 +136,15 @@ func (c *Config) Budgets(from string) map[string]float64 {
 	return budgets
 }
 
+// Senders names the nodes that share each site's budgets.
+func (c *Config) Senders() map[string][]string {
+	senders := map[string][]string{c.Origin.Site: names(c.Origin.Nodes, nodeName)}
+	for _, region := range c.Regions {
+		senders[region.Name] = names(region.Relays, nodeName)
+	}
+	return senders
+}
+
 // Inherits names, for each relay of a region that has links to other regions, the
 // relay before it. That is the one whose partitions it takes over, and so whose budget it may need.
 func (c *Config) Inherits() map[string]string {

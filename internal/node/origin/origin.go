@@ -191,7 +191,7 @@ func (o *origin) tick(ctx context.Context) error {
 			err = node.Err()
 		})
 		o.exchange.SetShare(link.Share{
-			Senders: len(o.watcher.Current().Origin.Nodes), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
+			Senders: o.replica.Senders(), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
 		})
 		if err != nil {
 			return fmt.Errorf("%w; nothing was acknowledged that is not on two disks: mend or free this one, and start the node again", err)
@@ -207,6 +207,7 @@ func (o *origin) tick(ctx context.Context) error {
 // apply puts in force the parts of a configuration that may change.
 func (o *origin) apply(cluster *config.Config) {
 	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	o.replica.SetSenders(cluster.Senders())
 	o.replica.SetWeights(cluster.Weights())
 	var names []string
 	addresses := map[string]string{}

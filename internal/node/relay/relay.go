@@ -101,17 +101,18 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 // holdShare lets the relay spend its part of the links out of its region. Where
 // those carry rows, that part is on loan, and a dead relay's goes to its heir.
 func (r *relay) holdShare(ctx context.Context) {
-	senders := len(r.region.Relays)
-	each := 1 / float64(senders)
-	if _, lends := r.watcher.Current().Inherits()[r.self.Name]; !lends {
-		r.node.Exchange.SetShare(link.Share{Senders: senders, Kept: each})
-		return
-	}
+	_, lends := r.watcher.Current().Inherits()[r.self.Name]
 	ticker := time.NewTicker(loan.Term / 40)
 	defer ticker.Stop()
 	for {
-		shares, until := r.node.Replica.Shares(clock.Now())
-		r.node.Exchange.SetShare(link.Share{Senders: senders, Kept: each * loan.Kept, Fraction: each * shares, Until: until})
+		senders := r.node.Replica.Senders()
+		each := 1 / float64(senders)
+		share := link.Share{Senders: senders, Kept: each}
+		if lends {
+			shares, until := r.node.Replica.Shares(clock.Now())
+			share.Kept, share.Fraction, share.Until = each*loan.Kept, each*shares, until
+		}
+		r.node.Exchange.SetShare(share)
 		select {
 		case <-ctx.Done():
 			return
@@ -125,6 +126,7 @@ func (r *relay) apply(cluster *config.Config) {
 	r.node.Exchange.SetPeers(r.peers(cluster))
 	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
 	r.plan.Store(route.NewPlan(cluster.Topology()))
+	r.node.Replica.SetSenders(cluster.Senders())
 	r.node.Replica.SetWeights(cluster.Weights())
 }
 

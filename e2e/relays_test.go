@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// No other node has heard of the new relay, which is the worst order in which to add one.
+func TestRelaysMakeRoomForOneThatTheirFileDoesNotList(t *testing.T) {
+	plan := smallest()
+	plan.TLS = false
+	c := start(t, plan)
+	address, err := local.FreeAddress()
+	c.must(err)
+	old, err := os.ReadFile(c.ConfigPath)
+	c.must(err)
+	path := filepath.Join(t.TempDir(), "freshet.yaml")
+	c.must(os.WriteFile(path, bytes.Replace(old, []byte("\nlinks:"), fmt.Appendf(nil, "\n      - {name: added, address: %q}\nlinks:", address), 1), 0o600))
+	added, err := c.Run("added", nil, "relay", "--name", "added", "--config", path, "--data", t.TempDir())
+	c.must(err)
+	added.Address = address
+
+	awaitShares := func(relays []*local.Process) {
+		c.await(func() error {
+			for _, relay := range relays {
+				part := c.metric(relay, `freshet_link_share_bytes_per_second{to="training"}`) * 8 / float64(plan.Budget)
+				if even := 1 / float64(len(relays)); part > even || part < 0.9*even {
+					return fmt.Errorf("%s may spend %.3f of the link, as one of %d", relay.Name, part, len(relays))
+				}
+			}
+			return nil
+		})
+	}
+	c.awaitReadyz(added)
+	awaitShares(append(c.Relays["europe"], added))
+	added.Kill()
+	awaitShares(c.Relays["europe"])
+}
