@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os/exec"
@@ -39,13 +40,17 @@ func (c cluster) launch(arguments ...string) *exec.Cmd {
 	return command
 }
 
-// awaitStatus waits until what `freshet status` prints matches a pattern.
+// awaitStatus waits until what `freshet status` prints matches a pattern, and checks its exit code.
 func (c cluster) awaitStatus(pattern string) {
 	c.t.Helper()
 	c.await(func() error {
-		output, err := c.prepare(c.ctx, trust.Monitor, "status").CombinedOutput()
+		status := c.prepare(c.ctx, trust.Monitor, "status")
+		output, err := status.CombinedOutput()
 		if !regexp.MustCompile(pattern).Match(output) {
 			return fmt.Errorf("the status does not match %q (%v):\n%s", pattern, err, output)
+		}
+		if code := status.ProcessState.ExitCode(); (code == 2) != bytes.Contains(output, []byte("\nCRITICAL ")) {
+			c.t.Errorf("the status exited with %d:\n%s", code, output)
 		}
 		return nil
 	})

@@ -13,4 +13,6 @@ func TestStatusNamesALeaderThatIsCutOffFromTheRegions(t *testing.T) {
 	c.awaitStatus(`(?s)origin-1 +\S+ +cut off.*WARNING origin-1: hears no relay of europe`)
 	c.SetCut("europe", c.Origins[:1], false)
 	c.awaitStatus("All is well")
+	c.SetCut("europe", c.Origins, true)
+	c.awaitStatus("CRITICAL europe: no relay is reporting")
 }

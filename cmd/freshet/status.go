@@ -3,7 +3,11 @@ package main
 import (
 	"context"
 	"os"
+	"slices"
 
+	"github.com/alecthomas/kong"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/status"
 )
@@ -13,7 +17,14 @@ type statusCommand struct {
 	JSON bool `help:"Print the StatusResponse of the gRPC API, as JSON."`
 }
 
-func (c *statusCommand) Run(ctx context.Context) error {
+// exitCritical is what monitoring plugins exit with. An error, such as no answer, is 1.
+const exitCritical = 2
+
+func (*statusCommand) Help() string {
+	return "It exits with 2 if anything is CRITICAL, with 1 if no origin node answers, and otherwise with 0."
+}
+
+func (c *statusCommand) Run(ctx context.Context, parser *kong.Context) error {
 	origins, err := c.addresses()
 	if err != nil {
 		return err
@@ -26,7 +37,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	if !c.JSON {
 		status.Print(os.Stdout, response)
-		return nil
+	} else if err := printJSON(response); err != nil {
+		return err
 	}
-	return printJSON(response)
+	if slices.ContainsFunc(response.Warnings, func(w *freshetv1.Warning) bool { return w.Severity == freshetv1.Severity_SEVERITY_CRITICAL }) {
+		parser.Exit(exitCritical)
+	}
+	return nil
 }

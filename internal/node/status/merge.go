@@ -171,11 +171,11 @@ func (m *merger) addRegion(configured config.Region) {
 	if region.RelaysUp == 0 {
 		region.Silence = m.silence(configured)
 	}
-	m.addBacklog(region)
+	unfed := m.addBacklog(region)
 	m.status.Regions = append(m.status.Regions, region)
 
 	if m.warnOfRelays(region, silent); region.RelaysUp > 0 {
-		m.warnOfAge(region)
+		m.warnOfAge(region, unfed)
 		m.warnOfHosts(region, held.unserved(), hosts)
 	}
 }
@@ -198,22 +198,27 @@ func addUnready(region *freshetv1.RegionStatus, hosts *report.HostCounts) {
 	}
 }
 
-func (m *merger) addBacklog(region *freshetv1.RegionStatus) {
+// addBacklog returns for how many partitions no sender knows what the region lacks.
+// While there are any, an estimate would leave their rows out.
+func (m *merger) addBacklog(region *freshetv1.RegionStatus) (unfed int) {
 	var inbound []*report.Link
 	for _, link := range m.cluster.Links {
 		if link.To == region.Name {
 			inbound = append(inbound, m.parts(link.From, link.To)...)
 		}
 	}
+	unfed = m.cluster.Partitions
 	for _, part := range inbound {
+		unfed -= min(unfed, int(part.PartitionsFed))
 		region.BacklogRows += part.BacklogRows
 		if region.RelaysUp == 0 {
 			region.BacklogRows += part.IdleBacklogRows
 		}
 	}
-	if region.FrontierAge == nil || region.FrontierAge.AsDuration() > m.cluster.Staleness.Target {
+	if unfed == 0 && (region.FrontierAge == nil || region.FrontierAge.AsDuration() > m.cluster.Staleness.Target) {
 		region.CatchUp = catchUp(inbound)
 	}
+	return unfed
 }
 
 // catchUp returns how far the senders to a region are with its overdue rows,
@@ -235,7 +240,7 @@ func catchUp(senders []*report.Link) *freshetv1.CatchUp {
 	catchUp := &freshetv1.CatchUp{Progress: 1 - overdue/peak}
 	const hopeless = 30 * 24 * time.Hour
 	if seconds < hopeless.Seconds() {
-		catchUp.Remaining = durationpb.New(time.Duration(seconds * float64(time.Second)).Round(time.Second))
+		catchUp.Remaining = durationpb.New(time.Duration(math.Ceil(seconds)) * time.Second)
 	}
 	return catchUp
 }

@@ -48,6 +48,7 @@ func newScene(hosts int) *scene {
 			Groups: []*report.Group{{Leading: i == 1}},
 		})
 	}
+	s.origins[1].Sender.Links[0].PartitionsFed = 2
 	for i := range hosts {
 		s.hosts[fmt.Sprint("h", i)] = &report.Host{ShardIndex: uint32(i % 2), ShardCount: 2, CountedBy: "r1", Audits: &report.Audits{}}
 	}
@@ -208,9 +209,44 @@ func TestAGaugeFollowsACatchUp(t *testing.T) {
 		feeds := []replica.FeedStatus{{Site: "eu", Receiver: "r1", OverdueRows: 1000 - 10*second}, {Site: "us", Receiver: "r9", OverdueRows: 7}}
 		part = g.observe(time.Duration(second)*time.Second, link.Usage{Site: "eu", Bytes: int64(100 * second)}, feeds)
 	}
-	want := &report.Link{To: "eu", UsedBitsPerSecond: 800, OverdueRows: 810, OverduePeak: 1000, GainRowsPerSecond: 10}
+	want := &report.Link{To: "eu", UsedBitsPerSecond: 800, OverdueRows: 810, OverduePeak: 1000, GainRowsPerSecond: 10, PartitionsFed: 1}
 	if !proto.Equal(part, want) {
 		t.Errorf("got %v, want %v", part, want)
+	}
+}
+
+func TestNoEstimateLeavesOutRowsThatAreStillLacked(t *testing.T) {
+	gaining := func(second int) replica.FeedStatus {
+		return replica.FeedStatus{Site: "eu", Receiver: "r1", OverdueRows: 21 - second}
+	}
+	full := replica.FeedStatus{Site: "eu", Receiver: "r2", OverdueRows: 100000}
+	for story, c := range map[string]struct {
+		before, last replica.FeedStatus // the other partition's
+		want         string
+	}{
+		"its session ends":  {full, replica.FeedStatus{Site: "eu"}, "1 of its 2 partitions are not being fed"},
+		"it compares again": {full, replica.FeedStatus{Site: "eu", Receiver: "r2", Comparing: true}, "1 of its 2 partitions are not being fed"},
+		"it is nearly done": {replica.FeedStatus{Site: "eu", Receiver: "r2", OverdueRows: 50}, replica.FeedStatus{Site: "eu", Receiver: "r2"}, "about 1.0s to go"},
+	} {
+		var g linkTrend
+		for second := range 20 {
+			g.observe(time.Duration(second)*time.Second, link.Usage{Site: "eu"}, []replica.FeedStatus{gaining(second), c.before})
+		}
+		s := newScene(2)
+		s.age = time.Hour
+		s.origins[1].Sender.Links[0] = g.observe(20*time.Second, link.Usage{Site: "eu"}, []replica.FeedStatus{gaining(20), c.last})
+		if got := s.status(t).Warnings[0].Text; !strings.Contains(got, c.want) {
+			t.Errorf("%s: the status says %q", story, got)
+		}
+	}
+}
+
+func TestRowsThatMoveToAnotherSenderAreNoGain(t *testing.T) {
+	var g linkTrend
+	stuck := replica.FeedStatus{Site: "eu", Receiver: "r1", OverdueRows: 1000}
+	g.observe(0, link.Usage{Site: "eu"}, []replica.FeedStatus{stuck, stuck})
+	if part := g.observe(time.Second, link.Usage{Site: "eu"}, []replica.FeedStatus{stuck}); part.GainRowsPerSecond != 0 {
+		t.Errorf("the gain is %v rows a second", part.GainRowsPerSecond)
 	}
 }
 

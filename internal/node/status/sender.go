@@ -15,6 +15,7 @@ type linkTrend struct {
 	sent, overdue trend
 	overduePeak   uint64
 	budget        float64
+	partitionsFed uint32
 }
 
 // observeSender describes an origin node or a relay as a sender to other sites.
@@ -56,7 +57,13 @@ func (t *linkTrend) observe(now time.Duration, usage link.Usage, feeds []replica
 		default:
 			part.BacklogRows += uint64(feed.BacklogRows)
 			part.OverdueRows += uint64(feed.OverdueRows)
+			if !feed.Comparing {
+				part.PartitionsFed++
+			}
 		}
+	}
+	if part.PartitionsFed != t.partitionsFed { // rows that left with their session were not sent
+		t.partitionsFed, t.overdue = part.PartitionsFed, trend{}
 	}
 	if part.OverdueRows == 0 || part.OverdueRows > t.overduePeak {
 		t.overduePeak = part.OverdueRows

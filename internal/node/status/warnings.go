@@ -90,11 +90,13 @@ func (m *merger) warnOfRelays(region *freshetv1.RegionStatus, silent []string) {
 }
 
 // warnOfAge warns as soon as the target is missed, and gravely from halfway to the bound.
-func (m *merger) warnOfAge(region *freshetv1.RegionStatus) {
+func (m *merger) warnOfAge(region *freshetv1.RegionStatus, unfed int) {
 	age, target, bound := region.FrontierAge.AsDuration(), m.cluster.Staleness.Target, m.cluster.Staleness.Bound
 	advice := "Raise the budget, or publish less"
 	if remaining := region.CatchUp.GetRemaining(); remaining != nil {
 		advice = fmt.Sprintf("It is catching up, with about %s to go", Age(remaining))
+	} else if unfed > 0 {
+		advice = fmt.Sprintf("%d of its %d partitions are not being fed yet: if that lasts, check the origin and the relays", unfed, m.cluster.Partitions)
 	} else if region.BacklogRows == 0 {
 		advice = "No rows are waiting for the link: check the origin and the relays"
 	}

@@ -405,8 +405,10 @@ type Link struct {
 	GainRowsPerSecond float32 `protobuf:"fixed32,7,opt,name=gain_rows_per_second,json=gainRowsPerSecond,proto3" json:"gain_rows_per_second,omitempty"`
 	// The backlog of the feeds without a session. The region may have had those rows by another route.
 	IdleBacklogRows uint64 `protobuf:"varint,8,opt,name=idle_backlog_rows,json=idleBacklogRows,proto3" json:"idle_backlog_rows,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partitions whose feed has a session, and has found out what the region lacks.
+	PartitionsFed uint32 `protobuf:"varint,9,opt,name=partitions_fed,json=partitionsFed,proto3" json:"partitions_fed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -491,6 +493,13 @@ func (x *Link) GetGainRowsPerSecond() float32 {
 func (x *Link) GetIdleBacklogRows() uint64 {
 	if x != nil {
 		return x.IdleBacklogRows
+	}
+	return 0
+}
+
+func (x *Link) GetPartitionsFed() uint32 {
+	if x != nil {
+		return x.PartitionsFed
 	}
 	return 0
 }
@@ -930,7 +939,7 @@ const file_report_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bauditing\x18\x04 \x01(\bR\bauditing\"\xc2\x02\n" +
+	"\bauditing\x18\x04 \x01(\bR\bauditing\"\xe9\x02\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x02 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
@@ -939,7 +948,8 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_rows\x18\x05 \x01(\x04R\voverdueRows\x12!\n" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
-	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\"\xbc\x02\n" +
+	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xbc\x02\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
