@@ -12,12 +12,14 @@ import (
 )
 
 // publish gives some rows a version, and a value that tells of it.
-func (p deltaPair) publish(firstID, count uint64) {
+func (p deltaPair) publish(firstID, count uint64) { p.publishAt(0, firstID, count) }
+
+func (p deltaPair) publishAt(now time.Duration, firstID, count uint64) {
 	version := p.from.Rows.Frontier + 1
 	table, value := p.from.Rows.Table(deltaTable), make([]byte, deltaTable.Width())
 	value[0], value[2] = byte(version), byte(version>>8)
 	for id := range count {
-		p.from.Merge(table, row.Row{Key: deltaTable.Key(firstID + id), Version: version, Value: value}, Arrival{})
+		p.from.Merge(table, row.Row{Key: deltaTable.Key(firstID + id), Version: version, Value: value}, Arrival{Now: now, Born: now})
 	}
 	p.from.Rows.Frontier = version
 }

@@ -29,6 +29,7 @@ func (f *Feed) lacking(ref priority.Ref) (lack, bool) {
 // are the oldest rows, they get enough for the message even if there is no room.
 func (f *Feed) unspill(now time.Duration, bytes int) {
 	const mostRows = 1024
+	defer f.announceSpill()
 	floors := &f.backlog.floors
 	for taken := 0; f.spill.rows > 0 && taken < mostRows; {
 		batch := f.spill.oldest[0]
@@ -44,5 +45,16 @@ func (f *Feed) unspill(now time.Duration, bytes int) {
 				taken++
 			}
 		}
+	}
+}
+
+// announceSpill has the queue start on its oldest rows early enough to leave time for the spilled ones.
+func (f *Feed) announceSpill() {
+	pacer, paces := f.queue.(priority.Pacer)
+	switch {
+	case paces && f.spill.rows > 0:
+		pacer.Expect(f.born(f.spill.lowest()), f.spill.bytes)
+	case paces:
+		pacer.Expect(0, 0)
 	}
 }

@@ -12,6 +12,9 @@ type deadlines struct {
 	// bytes is the size of the rows in each of the wheel's periods, and older of all before.
 	bytes []int64
 	older int64
+	// unlisted is the size of the rows that wait outside the queue, the oldest since unlistedBorn.
+	unlisted     int64
+	unlistedBorn tick
 
 	share   float32
 	planned tick
@@ -114,8 +117,12 @@ func (d *deadlines) spend(claimed bool, bytes uint32) {
 func (d *deadlines) need(now, oldest, limit tick) float32 {
 	sum := d.older
 	rate := float32(sum) / float32(max(1, oldest+limit-now))
-	for period := max(d.latest-d.size+1, int64(oldest>>periodShift)); period <= d.latest; period++ {
-		sum += d.bytes[d.list(period)]
+	first := max(d.latest-d.size+1, int64(oldest>>periodShift))
+	unlistedAt := min(max(first, int64(d.unlistedBorn>>periodShift)), d.latest)
+	for period := first; period <= d.latest; period++ {
+		if sum += d.bytes[d.list(period)]; period == unlistedAt {
+			sum += d.unlisted
+		}
 		rate = max(rate, float32(sum)/float32(max(1, tick(period)<<periodShift+limit-now)))
 	}
 	return rate

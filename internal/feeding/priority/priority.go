@@ -103,3 +103,9 @@ type Queue interface {
 	// Trim frees the memory of tickets from end on. None of them may be waiting.
 	Trim(end Ticket)
 }
+
+// Pacer is a [Queue] that leaves rows until their deadlines, and so must know of all that wait.
+type Pacer interface {
+	// Expect says how many bytes of rows wait outside the queue, and when the oldest was born.
+	Expect(born time.Duration, bytes int64)
+}

@@ -116,6 +116,10 @@ func (q *scheduler) Read(now time.Duration, ref Ref, ticket Ticket, count float3
 	}
 }
 
+func (q *scheduler) Expect(born time.Duration, bytes int64) {
+	q.deadlines.unlistedBorn, q.deadlines.unlisted = q.planner.tick(born), bytes
+}
+
 func (q *scheduler) Heard() bool { return q.forecast.heard() }
 
 func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {
