@@ -33,7 +33,10 @@ type Feed struct {
 	// ahead is the rows of which the receiver has a newer version than we do.
 	// Our value is no base for those.
 	ahead map[priority.Ref]row.Version
-	// strangers is the newest version at which the receiver listed a row that we did not have yet.
+	// claimed is the frontier with which the receiver last subscribed. No comparison looks
+	// below it, so until ours has reached it, we do not know the receiver's older rows.
+	claimed row.Version
+	// strangers is the newest version at which the receiver may have a row that we did not have yet.
 	strangers row.Version
 	sender    *Sender
 	dating    dating
@@ -137,7 +140,7 @@ func (f *Feed) record(c *change) {
 	if isAhead && ahead <= c.new.Version {
 		delete(f.ahead, c.ref)
 	}
-	if f == c.From || ahead >= c.new.Version {
+	if f == c.From || max(ahead, f.claimed) >= c.new.Version {
 		f.forget(c.ref)
 		return
 	}
@@ -150,16 +153,7 @@ func (f *Feed) record(c *change) {
 			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
 			return
 		}
-		entry := lack{
-			ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
-			bytes: uint32(rawBytes(c.new)),
-		}
-		if isAhead {
-			entry.held = ahead
-		} else {
-			entry.base = f.shareBase(c)
-		}
-		ticket = f.add(entry)
+		ticket = f.add(f.firstLack(c, ahead))
 	}
 	if c.Importance > 0 {
 		*f.backlog.importances.At(uint32(ticket)) += c.Importance
@@ -171,6 +165,23 @@ func (f *Feed) record(c *change) {
 	item := f.measure(c, entry.base)
 	item.New = entry.heldDeleted
 	f.schedule(c.Now, ticket, item)
+}
+
+// firstLack is the entry for a change to a row that the receiver did not lack. ahead is from Feed.ahead, or zero.
+func (f *Feed) firstLack(c *change, ahead row.Version) lack {
+	entry := lack{
+		ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
+		bytes: uint32(rawBytes(c.new)),
+	}
+	switch {
+	case ahead != 0:
+		entry.held = ahead
+	case max(entry.floor, entry.held) < f.claimed:
+		entry.floor, entry.held = f.claimed, f.claimed // as in believe
+	default:
+		entry.base = f.shareBase(c)
+	}
+	return entry
 }
 
 func (f *Feed) shareBase(c *change) base {

@@ -52,23 +52,31 @@ func (p deltaPair) train(copy *Partition, firstID uint64, version row.Version, s
 	}
 }
 
-// session sends all that the receiver lacks, and returns the bytes of blocks for each row.
-func (p deltaPair) session(frontier row.Version) (perRow float64) {
-	p.from.Rows.Frontier = frontier
+// open begins a session. Each call of send sends all that the receiver lacks, and returns the bytes of blocks for each row.
+func (p deltaPair) open() (send func() (perRow float64)) {
 	receiver, request := p.to.Subscribe()
 	sender, err := p.feed.Open(0, request)
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
-	for err == nil && !sender.Idle() {
-		message := sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil)[0]
-		perRow += float64(len(message.GetRows().GetBlock())) / deltaRows
-		reply, refusal := receiver.Handle(context, message)
-		if err = refusal; reply != nil {
-			err = sender.HandleDifferences(0, reply)
+	return func() (perRow float64) {
+		for err == nil && !sender.Idle() {
+			message := sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil)[0]
+			perRow += float64(len(message.GetRows().GetBlock())) / deltaRows
+			reply, refusal := receiver.Handle(context, message)
+			if err = refusal; reply != nil {
+				err = sender.HandleDifferences(0, reply)
+			}
 		}
+		if err != nil {
+			p.Fatal(err)
+		}
+		return perRow
 	}
-	if err != nil {
-		p.Fatal(err)
-	}
+}
+
+// session sends in a new session, and checks that the rows arrived.
+func (p deltaPair) session(frontier row.Version) (perRow float64) {
+	p.from.Rows.Frontier = frontier
+	perRow = p.open()()
 	sent := p.from.Rows.Table(deltaTable)
 	for slot := range sent.Scan(row.Range{}.Keys()) {
 		if want := sent.Row(slot); !bytes.Equal(p.to.Rows.Get(p.to.Rows.Table(deltaTable), want.Key).Value, want.Value) {
@@ -103,5 +111,27 @@ func TestKeysGoInFullWhileTheReceiverHasRowsThatWeLack(t *testing.T) {
 	p.train(p.from, 0, 5, 0.001)
 	if brief := p.session(5); brief > full-6 {
 		t.Errorf("a row took %.1f bytes once we had caught up, and %.1f before", brief, full)
+	}
+}
+
+func TestASenderBehindItsReceiverTrustsNoBaseFromBeforeThat(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.from, 0, 1, 0.1)
+	p.session(1)
+	p.train(p.to, 0, 3, 0.001) // from another sender, which is ahead of us
+	p.train(p.to, deltaRows, 3, 0.1)
+	p.to.Rows.Frontier = 3
+	send := p.open()
+	send()
+
+	p.train(p.from, 0, 2, 0.001)
+	if rows, _ := p.feed.Backlog(); rows > 0 {
+		t.Errorf("%d rows wait, which the receiver has", rows)
+	}
+	p.train(p.from, 0, 4, 0.001) // merging hides version 3 from us
+	send()
+	p.train(p.from, 0, 5, 0.001) // and we know nothing yet of the receiver's other keys
+	if got := send(); got > 120 {
+		t.Errorf("a row that we had sent before took %.1f bytes", got)
 	}
 }
