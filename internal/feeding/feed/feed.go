@@ -164,6 +164,9 @@ func (f *Feed) record(c *change) {
 	entry := f.backlog.at(ticket)
 	item := f.measure(c, entry.base)
 	item.New = entry.heldDeleted
+	if entry.floor > f.partition.Rows.Frontier {
+		item.Born = f.born(entry.floor)
+	}
 	f.schedule(c.Now, ticket, item)
 }
 
@@ -180,6 +183,11 @@ func (f *Feed) firstLack(c *change, ahead row.Version) lack {
 		entry.floor, entry.held = f.claimed, f.claimed // as in believe
 	default:
 		entry.base = f.shareBase(c)
+	}
+	// A relay's frontier may be a whole target old. Dated from there, every row
+	// would be due as it arrived, and the hot ones could not give way to the cold.
+	if f.policy == priority.Priority {
+		entry.floor = max(entry.floor, entry.held)
 	}
 	return entry
 }
@@ -293,8 +301,9 @@ func (f *Feed) enter(now time.Duration, entry lack) {
 	f.schedule(now, f.add(entry), item)
 }
 
-// catchUp corrects a belief that is older than the receiver's own frontier.
-func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
+// catchUp corrects a belief that is older than the receiver's own frontier. Someone else has
+// sent it those rows, probably their newest values. If not, the comparison finds out.
+func (f *Feed) catchUp(frontier row.Version) {
 	// Of spilled rows we know no more than this, and the comparison then has nothing to correct.
 	f.spill.setFloors(frontier)
 	if f.backlog.floors.Lowest(frontier) == frontier {
@@ -302,7 +311,7 @@ func (f *Feed) catchUp(now time.Duration, frontier row.Version) {
 	}
 	for _, entry := range f.backlog.from(0) {
 		if entry.floor < frontier {
-			f.believe(now, entry.ref, holding{version: entry.held, deleted: entry.heldDeleted}, frontier)
+			f.forget(entry.ref)
 		}
 	}
 }

@@ -135,3 +135,16 @@ func TestASenderBehindItsReceiverTrustsNoBaseFromBeforeThat(t *testing.T) {
 		t.Errorf("a row that we had sent before took %.1f bytes", got)
 	}
 }
+
+func TestARowThatWasSentIsNotDatedFromARelaysOldFrontier(t *testing.T) {
+	p := newDeltaPair(t)
+	p.feed.Close()
+	p.feed = p.from.NewFeed(Options{Policy: priority.Priority, Delta: true})
+	p.train(p.from, 0, 2, 0.1)
+	p.session(1)
+	p.train(p.from, 0, 3, 0.001)
+	p.train(p.from, deltaRows, 3, 0.1)
+	if overdue := p.feed.BacklogBelow(2); overdue != deltaRows {
+		t.Errorf("%d rows are dated from the frontier, and %d may have changed since then unseen", overdue, deltaRows)
+	}
+}

@@ -53,7 +53,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 	}
 	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
 	f.claimed, f.strangers = theirs, max(f.strangers, theirs)
-	f.catchUp(now, theirs)
+	f.catchUp(theirs)
 	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
 	f.sender = &Sender{
