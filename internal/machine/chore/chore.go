@@ -19,9 +19,12 @@ const (
 	// A stint is shorter than a lookup, and a rest is the shortest sleep that Go's timers give.
 	stint = 150 * time.Microsecond
 	rest  = time.Millisecond
-	// A host must keep up, whatever its lookups think of it. So stints grow
-	// by their first length for each growEvery in which the chores never ran out.
-	growEvery = 10 * time.Second
+	// A host must keep up, whatever its lookups think of it. So while the chores do not run out, stints
+	// double so many times in a staleness target. They shrink by degrees too: if one idle moment
+	// undid the growth, a host under steady load would fall behind again each time that it caught up.
+	doublingsPerTarget = 60
+	halvingsPerTarget  = 120
+	mostDoublings      = 7
 	// idleAfter is how long after a lookup chores go back to full speed.
 	idleAfter = 100 * time.Millisecond
 )
@@ -33,6 +36,9 @@ type Pacer struct {
 	mu    sync.Mutex // held through a rest, so that all chores share it
 	shift shift
 }
+
+// NewPacer returns a pacer for a cluster with the given staleness target.
+func NewPacer(target time.Duration) *Pacer { return &Pacer{shift: shift{target: target}} }
 
 // LookedUp says that a lookup was answered.
 func (p *Pacer) LookedUp(now time.Duration) { p.lookedUp.Store(int64(now)) }
@@ -54,22 +60,24 @@ func (p *Pacer) Done(began time.Duration) {
 	}
 }
 
-// shift is a run of stints with only rests between them.
+// shift decides how long stints are.
 type shift struct {
-	began time.Duration
-	// rested is when the last rest ended, and worked is the work done since.
-	rested, worked time.Duration
+	target    time.Duration
+	doublings float64
+	// ended is when the last stint did, and rested the rest after it. worked is the work done since.
+	ended, rested, worked time.Duration
 }
 
 // work counts a piece of work, and reports whether it ends a stint.
 func (s *shift) work(now, took time.Duration) bool {
-	s.worked += took
-	if unused := now - s.rested - s.worked; unused > 2*rest {
-		s.began = now
-	}
-	if s.worked < stint*(1+(now-s.began)/growEvery) {
+	if s.worked += took; s.worked < stint<<int(s.doublings) {
 		return false
 	}
-	s.worked = 0
+	change := float64(doublingsPerTarget)
+	if unused := now - s.rested - s.worked; unused > 2*rest {
+		change = -halvingsPerTarget
+	}
+	s.doublings = min(max(s.doublings+change*float64(now-s.ended)/float64(s.target), 0), mostDoublings)
+	s.ended, s.worked = now, 0
 	return true
 }

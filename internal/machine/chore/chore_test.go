@@ -22,7 +22,7 @@ func play(s *shift, now *time.Duration, length, gap time.Duration) float64 {
 }
 
 func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
-	s, now := new(shift), time.Hour
+	s, now := &shift{target: 10 * time.Minute}, time.Hour
 	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
 		t.Errorf("a burst of chores takes %.2f of the time", share)
 	}
@@ -32,5 +32,22 @@ func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
 	play(s, &now, 2*time.Minute, time.Millisecond)
 	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
 		t.Errorf("after a long trickle, a burst takes %.2f of the time", share)
+	}
+}
+
+func TestSteadyChoresDoNotFallBehindAgainAndAgain(t *testing.T) {
+	const piece, every = 60 * time.Microsecond, 100 * time.Microsecond
+	for _, target := range []time.Duration{10 * time.Minute, 10 * time.Second} {
+		s := &shift{target: target}
+		var now, due time.Duration
+		for ; now < target; due += every {
+			if now = max(now, due) + piece; s.work(now, piece) {
+				now += rest
+				s.rested = now
+			}
+			if behind := now - due; behind > target/20 || now > target/2 && behind > target/200 {
+				t.Fatalf("with a target of %v, chores are %v behind after %v", target, behind, now)
+			}
+		}
 	}
 }

@@ -74,7 +74,6 @@ type host struct {
 	gate          *admission.Gate
 	directory     *directory
 	metrics       metrics
-	chores        chore.Pacer
 	// shard is nil until a relay has described the cluster.
 	shard    atomic.Pointer[shard]
 	stopping atomic.Bool
@@ -83,6 +82,7 @@ type host struct {
 // shard is the rows that a host holds.
 type shard struct {
 	*regional.Node
+	chores *chore.Pacer
 	// copies is indexed by partition, and nil outside the shard.
 	copies  []*replica.Copy
 	holds   []partition.ID
@@ -196,7 +196,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 	if h.options.Shard.Count > partitions {
 		return nil, fmt.Errorf("--shard: the cluster's %d partitions cannot make %d shards: use at most %[1]d", partitions, h.options.Shard.Count)
 	}
-	holds := h.options.Shard.Partitions(partitions)
+	holds, chores := h.options.Shard.Partitions(partitions), chore.NewPacer(cluster.Target.AsDuration())
 	node, err := regional.Open(regional.Options{
 		Replica: replica.Options{
 			Self: replica.Identity{
@@ -220,13 +220,13 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 			Partitions: partitions, Groups: groups,
 		},
 		Port:   h.port,
-		Chores: &h.chores,
+		Chores: chores,
 	})
 	if err != nil {
 		return nil, err
 	}
 	node.Exchange.SetPeers(relaysOf(cluster, holds))
-	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds}
+	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds, chores: chores}
 	held.batches.New = func() any { return &batch{reader: node.Replica.NewReader()} }
 	for _, p := range holds {
 		held.copies[p] = node.Replica.Copy(p)

@@ -22,7 +22,7 @@ func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 	start := clock.Now()
 	response, err := h.lookup(ctx, request)
 	if err == nil {
-		h.chores.LookedUp(start)
+		h.shard.Load().chores.LookedUp(start)
 	}
 	h.metrics.record(len(request.Ids), clock.Now()-start, err)
 	return response, err
