@@ -9,19 +9,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// divideCores shares out eight cores, and moves this process to the client's.
-func divideCores(first, server int) (cores, error) {
+// divideCores shares out some cores, and moves this process to the client's.
+func divideCores(first, count, server int) (cores, error) {
+	others := count - count/4
+	if server < 1 || server >= others || others == count {
+		return cores{}, fmt.Errorf("%d cores, with %d for the host, leave none for someone", count, server)
+	}
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return cores{}, err
 	}
-	var eight coreSet
-	for core := first; core < first+8; core++ {
-		if eight = append(eight, core); core < 0 || !allowed.IsSet(core) {
-			return cores{}, fmt.Errorf("cores %d to %d are not all available", first, first+7)
+	var all coreSet
+	for core := first; core < first+count; core++ {
+		if all = append(all, core); core < 0 || !allowed.IsSet(core) {
+			return cores{}, fmt.Errorf("cores %d to %d are not all available", first, first+count-1)
 		}
 	}
-	divided := cores{server: eight[:server], client: eight[server:6], others: eight[6:]}
+	divided := cores{server: all[:server], client: all[server:others], others: all[others:]}
 	threads, err := procfs.AllThreads(unix.Getpid())
 	for _, thread := range threads {
 		err = errors.Join(err, divided.client.confine(thread.PID))

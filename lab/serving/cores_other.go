@@ -4,7 +4,7 @@ package serving
 
 import "errors"
 
-func divideCores(_, _ int) (cores, error) {
+func divideCores(_, _, _ int) (cores, error) {
 	return cores{}, errors.New("only Linux can confine a process to some cores")
 }
 

@@ -63,7 +63,7 @@ func (b *bench) applying(ctx context.Context) (func() error, error) {
 }
 
 // catchingUp freezes the host while a quarter of its rows change. It wakes well
-// within the bound, so it answers while it takes them from both relays at once.
+// within the bound, so it answers while it takes them.
 func (b *bench) catchingUp(ctx context.Context) (func() error, error) {
 	// By then the relays have the rows, and have given up on the host's connections.
 	const settle = 5 * time.Second

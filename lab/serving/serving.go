@@ -39,8 +39,9 @@ type Command struct {
 	Rivals      []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
 	NoTLS       bool          `name:"no-tls" help:"Do without TLS, as Redis does here."`
 	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
-	HostCores   int           `default:"2" help:"How many of the eight cores the host has, from 1 to 4."`
-	FirstCore   int           `default:"0" help:"The first of the eight cores to use, or -1 to confine nothing."`
+	Cores       int           `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
+	HostCores   int           `default:"2" help:"How many of them the host has."`
+	FirstCore   int           `default:"0" help:"The first of them, or -1 to confine nothing."`
 	Out         string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
 }
 
@@ -119,7 +120,7 @@ func (b *bench) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if b.cores, err = divideCores(b.FirstCore, min(max(b.HostCores, 1), 4)); err != nil {
+	if b.cores, err = divideCores(b.FirstCore, b.Cores, b.HostCores); err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
 	}
 	return b.cores.others.run(func() (err error) {
