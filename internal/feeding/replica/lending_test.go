@@ -38,3 +38,23 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 		})
 	}
 }
+
+func TestARelayGetsNoShareBackUntilItImports(t *testing.T) {
+	relay := New(Options{
+		Self: Identity{Name: "relay", Site: "east", Role: Relay}, Partitions: 1, Target: time.Minute,
+		Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
+	})
+	relay.Shares(0)
+	peer := relay.Connect(0, Identity{Name: "sibling", Site: "east", Role: Relay}, func() {})
+	for i, offer := range []*wire.Offer{{Hears: []byte{1}}, {Hears: []byte{1}, Hops: []byte{1}}} {
+		now := time.Duration(2+i) * loan.Term
+		frame, _ := proto.Marshal(&wire.Frame{Ping: 1, Offer: offer})
+		if err := peer.Receive(now, frame); err != nil {
+			t.Fatal(err)
+		}
+		var reply wire.Frame
+		if err := proto.Unmarshal(peer.Next(now, nil, math.Inf(1)), &reply); err != nil || reply.Backing.GetOwn() != (offer.Hops != nil) {
+			t.Errorf("the vote for a relay that offers %v is %v (%v)", offer, reply.Backing, err)
+		}
+	}
+}

@@ -37,8 +37,9 @@ func (o *offer) sameRoutes(other *offer) bool {
 // imports reports whether the node brings a partition into its region.
 func (o *offer) imports(p partition.ID) bool { return at(o.hops, p) > 0 }
 
-// atWork reports whether a relay imports anything, or could.
-func (o *offer) atWork() bool { return len(o.hops) > 0 || len(o.hears) > 0 }
+// atWork reports whether a relay imports anything. One that is still drawing level
+// with its sibling does not, and so leaves it the share that it is feeding with.
+func (o *offer) atWork() bool { return len(o.hops) > 0 }
 
 // detours reports whether it does so from another region, and so needs nothing from the origin.
 func (o *offer) detours(p partition.ID) bool { return at(o.hops, p) > 1 }
