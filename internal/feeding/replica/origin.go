@@ -184,8 +184,10 @@ func (c *Copy) tickOrigin(now time.Duration, peers []*Peer) {
 	}
 	// If another region feeds one, our belief about that would only grow wrong. But
 	// the feed last used is kept: whichever region comes next will need its bases.
-	for _, peer := range peers {
-		if region := c.region(peer.remote.Site); region != nil && region.fed < latest && peer.offered().detours(c.id) {
+	// A region that is back from a cut is given time to return to us, and to the bases and deadlines kept for it.
+	for _, region := range slices.Clone(c.regions) {
+		detours := slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.remote.Site == region.site && peer.offered().detours(c.id) })
+		if region.detoured.follow(now, detours && region.fed < latest, reconnection) {
 			c.removeRegion(region)
 		}
 	}

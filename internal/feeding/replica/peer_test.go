@@ -31,9 +31,9 @@ type pair struct {
 }
 
 func newPair(t testing.TB) *pair {
-	options := Options{Partitions: 1, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, FeedMemory: 1 << 20}
+	options := Options{Partitions: 2, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, FeedMemory: 1 << 20}
 	origin, relay := options, options
-	origin.Self, origin.Regions = Identity{Name: "origin", Site: "home", Role: Origin, Incarnation: 1}, []string{"east"}
+	origin.Self, origin.Regions = Identity{Name: "origin", Site: "home", Role: Origin, Incarnation: 1}, []string{"east", "west"}
 	relay.Self = Identity{Name: "relay", Site: "east", Role: Relay, Incarnation: 2}
 	relay.Relays = func(partition.ID) []string { return []string{"relay", "sibling"} }
 	relay.Route = func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} }

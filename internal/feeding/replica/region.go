@@ -22,6 +22,8 @@ type regionFeed struct {
 	trackedFrom row.Version
 	// fed is when it last had a session, here or on the leader.
 	fed time.Duration
+	// detoured is whether another region feeds it.
+	detoured steady[bool]
 
 	// On a relay: how long to keep the feed without a session, and when that runs out.
 	keep    tenths
