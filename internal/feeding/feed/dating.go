@@ -35,6 +35,9 @@ func (f *Feed) born(floor row.Version) time.Duration {
 	return from.AsOf + time.Duration(along*float64(to.AsOf-from.AsOf))
 }
 
+// LackedSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
+func (f *Feed) LackedSince() time.Duration { return f.born(f.backlog.floors.Lowest(f.spill.lowest())) }
+
 // requeue ends a standby, and gives deadlines to the waiting rows that are older than all of our marks.
 func (f *Feed) requeue(now time.Duration) {
 	all := f.standby

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -40,8 +41,11 @@ type outbound struct {
 	// answered is the last ping that got a Progress.
 	answered uint64
 
-	// waiting is guarded by the peer's lock: whether the session is in each of its lanes.
+	// These are guarded by the peer's lock: whether the session is in each of its lanes, and until which round.
 	waiting [lanes]bool
+	round   [lanes]uint64
+	// late is the lateness after its last turn.
+	late atomic.Uint32
 }
 
 func (c *Copy) outboundTo(peer *Peer) *outbound {
@@ -187,6 +191,7 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	for _, message := range messages[before:] {
 		out.address(message)
 	}
+	out.late.Store(out.lateness(t.now))
 	more := sentSome && (!out.sender.Idle() || out.sender.Auditing())
 	out.peer.enqueue(out, more, out.sender.HasLayer())
 	return messages

@@ -42,7 +42,9 @@ type Peer struct {
 	// outbox is the small messages that go ahead of rows.
 	outbox   []*wire.Message
 	sessions []*outbound
-	queues   [lanes][]*outbound
+	// A lane's queue is in order of round, and round is that of its last turn.
+	queues [lanes][]*outbound
+	round  [lanes]uint64
 	// rate is the connection's share of its link, at the last call of Next.
 	rate float64
 

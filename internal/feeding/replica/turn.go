@@ -2,6 +2,8 @@ package replica
 
 import (
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,8 +12,8 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// A connection's sessions take turns of equal size, and so share its budget
-// evenly. They wait in two lanes, because dense layers go ahead of every partition's rows.
+// A connection's sessions take turns of equal size, and so share its budget evenly,
+// unless some are late. They wait in two lanes, because dense layers go ahead of every partition's rows.
 type lane int
 
 const (
@@ -167,7 +169,28 @@ func (p *Peer) dequeue(t *turn, bytesPerSecond float64) *outbound {
 	queue := p.queues[t.lane]
 	out := queue[0]
 	queue[0], p.queues[t.lane], out.waiting[t.lane] = nil, queue[1:], false
+	p.round[t.lane] = out.round[t.lane]
 	return out
+}
+
+// A session waits a round of evenWait for its next turn. Once its rows are past the target, that halves
+// each time they fall a further step behind. So a partition that has changed its sender, and whose whole
+// backlog is due at once, borrows the others' time. The steps end half way to the bound, so that
+// partitions that are past it cannot push the others there.
+const (
+	lateSteps = 6
+	evenWait  = 1 << lateSteps
+)
+
+// lateness returns how many steps a session across sites is behind. The copy's lock is held.
+func (out *outbound) lateness(now time.Duration) uint32 {
+	c := out.copy
+	if out.region == nil {
+		return 0
+	}
+	step := max(1, (c.bound()-c.options.Target)/(2*lateSteps))
+	late := now - c.options.Target - out.feed.LackedSince()
+	return uint32(min(max(late/step, 0), lateSteps))
 }
 
 func (p *Peer) enqueue(out *outbound, rows, layers bool) {
@@ -183,8 +206,9 @@ func (p *Peer) enqueue(out *outbound, rows, layers bool) {
 
 func (p *Peer) enqueueLocked(out *outbound, in lane) {
 	if !out.waiting[in] {
-		out.waiting[in] = true
-		p.queues[in] = append(p.queues[in], out)
+		out.waiting[in], out.round[in] = true, p.round[in]+evenWait>>out.late.Load()
+		place := sort.Search(len(p.queues[in]), func(i int) bool { return p.queues[in][i].round[in] > out.round[in] })
+		p.queues[in] = slices.Insert(p.queues[in], place, out)
 		p.wake()
 	}
 }

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
+	wide := row.NewTable("wide", row.FP32, 64)
+	writes := make([]Write, 6000)
+	noise := rand.NewChaCha8([32]byte{})
+	for i := range writes {
+		writes[i] = Write{Table: wide, Key: wide.Key(uint64(i)), Value: make([]byte, wide.Width())}
+		_, _ = noise.Read(writes[i].Value)
+	}
+	for _, each := range []struct {
+		ages        [2]time.Duration
+		least, most float64
+	}{
+		{[2]time.Duration{45 * time.Second, 0}, 0.7, 1.4},
+		{[2]time.Duration{80 * time.Second, 0}, 6, 64},
+		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4},
+	} {
+		p := newPair(t)
+		p.origin.memory.Fixed, p.now = 1<<30, 2*time.Hour
+		for id, age := range each.ages {
+			p.relay.Hold(0, partition.ID(id))
+			c := p.origin.Hold(0, partition.ID(id))
+			c.SetLeading(true)
+			c.Commit(p.now-age, 1, nil)
+			c.Confirm(1, p.now-age)
+			c.Commit(p.now-age, 2, writes)
+		}
+		p.run(t, 6, untouched)
+		copies := p.relay.Status(p.now).Copies
+		if ratio := float64(copies[0].Rows) / float64(copies[1].Rows); !(ratio >= each.least && ratio <= each.most) {
+			t.Errorf("with rows waiting for %v, %d and %d were sent", each.ages, copies[0].Rows, copies[1].Rows)
+		}
+	}
+}
