@@ -184,7 +184,7 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	sentSome := len(messages) > before
 	if t.ping != 0 && (t.ping != out.answered || out.sender.HasNews(c.restored)) {
 		if progress := out.sender.Progress(t.pingArrived, c.restored); progress != nil {
-			out.answered = t.ping
+			out.answered, out.peer.behind = t.ping, c.age(t.now, row.Version(progress.From+progress.Advance))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
 		}
 	}

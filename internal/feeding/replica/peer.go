@@ -37,6 +37,7 @@ type Peer struct {
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
 	credit  layerCredit    // Next's own
+	behind  time.Duration  // Next's own: the age of the last frontier that it sent
 
 	mu sync.Mutex
 	// outbox is the small messages that go ahead of rows.

@@ -36,6 +36,10 @@ const (
 	turnTime     = 4 * time.Millisecond
 	minTurnBytes = 6 << 10
 	maxTurnBytes = 64 << 10
+	// Behind a backlog every byte of header costs freshness, and so does a row's wait for its
+	// turn to arrive whole. Together they cost least at the geometric mean of balanceBytes and
+	// what the connection carries while the oldest row waits. See journal/the-last-bytes.md.
+	balanceBytes = 10
 	// On a thin link turns shrink further, down to tinyTurnBytes, so that each
 	// partition has this many in a staleness target and can meet its deadlines.
 	turnsPerTarget = 40
@@ -92,7 +96,11 @@ func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 }
 
 func (p *Peer) turnBytes(bytesPerSecond float64) int {
-	usual := min(max(bytesPerSecond*turnTime.Seconds(), minTurnBytes), maxTurnBytes)
+	if math.IsInf(bytesPerSecond, 1) {
+		return maxTurnBytes
+	}
+	balanced := math.Sqrt(balanceBytes * bytesPerSecond * min(max(p.behind, 0), p.node.options.Target).Seconds())
+	usual := min(max(bytesPerSecond*turnTime.Seconds(), balanced, minTurnBytes), maxTurnBytes)
 	timely := bytesPerSecond * (p.node.options.Target / turnsPerTarget).Seconds() / float64(max(1, p.Weight()))
 	return int(min(usual, max(timely, tinyTurnBytes)))
 }
