@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
 - [Which row goes next](priority-index.md)
+- [The last bytes](the-last-bytes.md)
 - [Hot rows starved at a cold start](a-cold-start.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
 - [Routes through other regions](routes.md)
