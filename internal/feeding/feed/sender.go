@@ -101,6 +101,13 @@ func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) e
 	return nil
 }
 
+// Hurry sends the rows that are waiting now ahead of their deadlines.
+func (s *Sender) Hurry(now time.Duration) {
+	if pacer, paces := s.feed.queue.(priority.Pacer); paces {
+		pacer.Hurry(now)
+	}
+}
+
 // HandleRead passes on the receiver's lookups of the row in a range of keys,
 // and returns that row's key.
 //

@@ -15,6 +15,8 @@ type deadlines struct {
 	// unlisted is the size of the rows that wait outside the queue, the oldest since unlistedBorn.
 	unlisted     int64
 	unlistedBorn tick
+	// Rows born before hurried are awaited by a host that refuses lookups meanwhile.
+	hurried tick
 
 	share   float32
 	planned tick
@@ -39,7 +41,7 @@ const (
 func newDeadlines(bound tick) deadlines {
 	span := min(max(bound, ticksInTarget), 15*ticksInTarget)
 	periods := 1 << bits.Len64(uint64(span>>periodShift))
-	return deadlines{wheel: newWheel(periods, 0), bound: bound, bytes: make([]int64, periods), planned: longAgo}
+	return deadlines{wheel: newWheel(periods, 0), bound: bound, bytes: make([]int64, periods), planned: longAgo, hurried: longAgo}
 }
 
 // lastCall is the age by which a row must leave for a host that is refusing to
@@ -100,6 +102,9 @@ func (d *deadlines) claim(now, oldest tick, bytesInTick float32) bool {
 		d.share, d.planned = 1-keptForHotRows, now
 	default:
 		d.share, d.planned = 1, now
+	}
+	if oldest < d.hurried {
+		d.share = max(d.share, 1-keptForHotRows)
 	}
 	return d.share == 1 || d.credit > 0
 }

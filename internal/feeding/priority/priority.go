@@ -108,4 +108,6 @@ type Queue interface {
 type Pacer interface {
 	// Expect says how many bytes of rows wait outside the queue, and when the oldest was born.
 	Expect(born time.Duration, bytes int64)
+	// Hurry treats the rows born until now as having missed their deadlines.
+	Hurry(now time.Duration)
 }

@@ -120,6 +120,11 @@ func (q *scheduler) Expect(born time.Duration, bytes int64) {
 	q.deadlines.unlistedBorn, q.deadlines.unlisted = q.planner.tick(born), bytes
 }
 
+// Hurry takes in a little more, since the marks that date a frontier are some way apart.
+func (q *scheduler) Hurry(now time.Duration) {
+	q.deadlines.hurried = q.planner.tick(now) + ticksInTarget/50
+}
+
 func (q *scheduler) Heard() bool { return q.forecast.heard() }
 
 func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {

@@ -37,6 +37,7 @@ type Copy struct {
 	contents
 	leadership
 	readiness
+	hurrying
 	sources
 	lookups
 	upkeep
@@ -129,6 +130,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		c.observe(now)
 		c.subscribeToRelays(now, peers)
 	}
+	c.tickHurry(now)
 	c.sweepTombstones(now)
 	c.settle(now)
 }

@@ -17,6 +17,8 @@ const retryAfter = 200 * time.Millisecond
 type inbound struct {
 	session
 	receiver *feed.Receiver
+	// hurried is the last awaited time that the sender was told of.
+	hurried time.Duration
 }
 
 func (c *Copy) inboundFrom(peer *Peer) *inbound {
@@ -60,7 +62,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
 	case *wire.Message_Answer:
 		c.heard(peer, message.Session, body.Answer)
-	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads:
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry:
 		if out := c.outboundTo(peer); out != nil && out.number == message.Session {
 			c.handleAsSender(context.Now, out, message)
 		}

@@ -278,6 +278,7 @@ type Message struct {
 	//	*Message_Differences
 	//	*Message_Reads
 	//	*Message_Unsubscribe
+	//	*Message_Hurry
 	//	*Message_Start
 	//	*Message_Digests
 	//	*Message_Rows
@@ -375,6 +376,15 @@ func (x *Message) GetUnsubscribe() *Unsubscribe {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Unsubscribe); ok {
 			return x.Unsubscribe
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHurry() *Hurry {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Hurry); ok {
+			return x.Hurry
 		}
 	}
 	return nil
@@ -491,6 +501,10 @@ type Message_Unsubscribe struct {
 	Unsubscribe *Unsubscribe `protobuf:"bytes,6,opt,name=unsubscribe,proto3,oneof"`
 }
 
+type Message_Hurry struct {
+	Hurry *Hurry `protobuf:"bytes,15,opt,name=hurry,proto3,oneof"`
+}
+
 type Message_Start struct {
 	// From the sender.
 	Start *Start `protobuf:"bytes,7,opt,name=start,proto3,oneof"`
@@ -540,6 +554,8 @@ func (*Message_Differences) isMessage_Body() {}
 func (*Message_Reads) isMessage_Body() {}
 
 func (*Message_Unsubscribe) isMessage_Body() {}
+
+func (*Message_Hurry) isMessage_Body() {}
 
 func (*Message_Start) isMessage_Body() {}
 
@@ -676,6 +692,43 @@ func (*Unsubscribe) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
+// Hurry says that a host refuses lookups until it has all that has changed so far.
+type Hurry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hurry) Reset() {
+	*x = Hurry{}
+	mi := &file_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hurry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hurry) ProtoMessage() {}
+
+func (x *Hurry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hurry.ProtoReflect.Descriptor instead.
+func (*Hurry) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{6}
+}
+
 type Start struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Frontier uint64                 `protobuf:"varint,1,opt,name=frontier,proto3" json:"frontier,omitempty"`
@@ -691,7 +744,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +756,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +769,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetFrontier() uint64 {
@@ -758,7 +811,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +823,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +836,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -808,7 +861,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +873,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +886,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -851,7 +904,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +916,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +929,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -929,7 +982,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +994,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1007,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -1000,7 +1053,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1065,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1078,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -1094,7 +1147,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1159,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1172,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mend) GetSenderFrontier() uint64 {
@@ -1141,7 +1194,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1206,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1219,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -1208,7 +1261,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1273,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1286,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -1304,7 +1357,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1369,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1382,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -1375,7 +1428,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1440,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1453,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -1461,7 +1514,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1526,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1539,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 // Reads counts a receiver's lookups since its last report.
@@ -1505,7 +1558,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1570,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1583,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -1579,7 +1632,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1644,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1657,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -1634,7 +1687,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1699,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1712,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -1702,7 +1755,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1767,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1780,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Wait) GetRegion() string {
@@ -1756,7 +1809,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1821,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1834,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -1810,7 +1863,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1875,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1888,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -1873,7 +1926,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1938,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1951,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -1945,7 +1998,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x84\x06\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xb1\x06\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
@@ -1953,6 +2006,7 @@ const file_wire_proto_rawDesc = "" +
 	"\vdifferences\x18\x04 \x01(\v2\x19.freshet.wire.DifferencesH\x00R\vdifferences\x12+\n" +
 	"\x05reads\x18\x05 \x01(\v2\x13.freshet.wire.ReadsH\x00R\x05reads\x12=\n" +
 	"\vunsubscribe\x18\x06 \x01(\v2\x19.freshet.wire.UnsubscribeH\x00R\vunsubscribe\x12+\n" +
+	"\x05hurry\x18\x0f \x01(\v2\x13.freshet.wire.HurryH\x00R\x05hurry\x12+\n" +
 	"\x05start\x18\a \x01(\v2\x13.freshet.wire.StartH\x00R\x05start\x121\n" +
 	"\adigests\x18\b \x01(\v2\x15.freshet.wire.DigestsH\x00R\adigests\x12(\n" +
 	"\x04rows\x18\t \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
@@ -1971,7 +2025,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
 	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\r\n" +
-	"\vUnsubscribe\"\x8c\x01\n" +
+	"\vUnsubscribe\"\a\n" +
+	"\x05Hurry\"\x8c\x01\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
@@ -2073,7 +2128,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Backing)(nil),     // 1: freshet.wire.Backing
@@ -2081,55 +2136,57 @@ var file_wire_proto_goTypes = []any{
 	(*Message)(nil),     // 3: freshet.wire.Message
 	(*Subscribe)(nil),   // 4: freshet.wire.Subscribe
 	(*Unsubscribe)(nil), // 5: freshet.wire.Unsubscribe
-	(*Start)(nil),       // 6: freshet.wire.Start
-	(*Drop)(nil),        // 7: freshet.wire.Drop
-	(*End)(nil),         // 8: freshet.wire.End
-	(*Digests)(nil),     // 9: freshet.wire.Digests
-	(*Scope)(nil),       // 10: freshet.wire.Scope
-	(*Differences)(nil), // 11: freshet.wire.Differences
-	(*Mend)(nil),        // 12: freshet.wire.Mend
-	(*Rows)(nil),        // 13: freshet.wire.Rows
-	(*Piece)(nil),       // 14: freshet.wire.Piece
-	(*Gone)(nil),        // 15: freshet.wire.Gone
-	(*Progress)(nil),    // 16: freshet.wire.Progress
-	(*Audited)(nil),     // 17: freshet.wire.Audited
-	(*Reads)(nil),       // 18: freshet.wire.Reads
-	(*Question)(nil),    // 19: freshet.wire.Question
-	(*Answer)(nil),      // 20: freshet.wire.Answer
-	(*Wait)(nil),        // 21: freshet.wire.Wait
-	(*Note)(nil),        // 22: freshet.wire.Note
-	(*Delivery)(nil),    // 23: freshet.wire.Delivery
-	(*Backlog)(nil),     // 24: freshet.wire.Backlog
+	(*Hurry)(nil),       // 6: freshet.wire.Hurry
+	(*Start)(nil),       // 7: freshet.wire.Start
+	(*Drop)(nil),        // 8: freshet.wire.Drop
+	(*End)(nil),         // 9: freshet.wire.End
+	(*Digests)(nil),     // 10: freshet.wire.Digests
+	(*Scope)(nil),       // 11: freshet.wire.Scope
+	(*Differences)(nil), // 12: freshet.wire.Differences
+	(*Mend)(nil),        // 13: freshet.wire.Mend
+	(*Rows)(nil),        // 14: freshet.wire.Rows
+	(*Piece)(nil),       // 15: freshet.wire.Piece
+	(*Gone)(nil),        // 16: freshet.wire.Gone
+	(*Progress)(nil),    // 17: freshet.wire.Progress
+	(*Audited)(nil),     // 18: freshet.wire.Audited
+	(*Reads)(nil),       // 19: freshet.wire.Reads
+	(*Question)(nil),    // 20: freshet.wire.Question
+	(*Answer)(nil),      // 21: freshet.wire.Answer
+	(*Wait)(nil),        // 22: freshet.wire.Wait
+	(*Note)(nil),        // 23: freshet.wire.Note
+	(*Delivery)(nil),    // 24: freshet.wire.Delivery
+	(*Backlog)(nil),     // 25: freshet.wire.Backlog
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
 	3,  // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
 	1,  // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
 	4,  // 3: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	11, // 4: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	18, // 5: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	12, // 4: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	19, // 5: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	5,  // 6: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	6,  // 7: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	9,  // 8: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	13, // 9: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	14, // 10: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	15, // 11: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	16, // 12: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	17, // 13: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	8,  // 14: freshet.wire.Message.end:type_name -> freshet.wire.End
-	19, // 15: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	20, // 16: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	7,  // 17: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	10, // 18: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	12, // 19: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	12, // 20: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	21, // 21: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	23, // 22: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 7: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	7,  // 8: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	10, // 9: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	14, // 10: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	15, // 11: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	16, // 12: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	17, // 13: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	18, // 14: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	9,  // 15: freshet.wire.Message.end:type_name -> freshet.wire.End
+	20, // 16: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	21, // 17: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	8,  // 18: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	11, // 19: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	13, // 20: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	13, // 21: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	22, // 22: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	24, // 23: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2142,6 +2199,7 @@ func file_wire_proto_init() {
 		(*Message_Differences)(nil),
 		(*Message_Reads)(nil),
 		(*Message_Unsubscribe)(nil),
+		(*Message_Hurry)(nil),
 		(*Message_Start)(nil),
 		(*Message_Digests)(nil),
 		(*Message_Rows)(nil),
@@ -2159,7 +2217,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// chain is an origin node, a relay and hosts, on a link that hot rows could fill.
+type chain struct {
+	*testing.T
+	now           time.Duration
+	origin, relay *Node
+	nodes         []*Node
+	// ways has both directions of each connection.
+	ways []way
+}
+
+type way struct {
+	from, to     *Peer
+	rate, credit float64
+}
+
+const chainTarget, chainStep = 100 * time.Second, 100 * time.Millisecond
+
+var hotTable, coldTable = row.NewTable("hot", row.FP32, 16), row.NewTable("cold", row.FP32, 16)
+
+func (c *chain) add(name, site string, role Role, relays ...string) *Node {
+	n := New(Options{
+		Self: Identity{Name: name, Site: site, Role: role}, Partitions: 1, Target: chainTarget,
+		Relays: func(partition.ID) []string { return relays },
+		Route:  func(partition.ID, route.View) route.Choice { return route.Choice{Site: "training"} },
+	})
+	if role == Origin {
+		n.options.Regions = []string{"east"}
+	}
+	n.Hold(c.now, 0)
+	c.Cleanup(n.Close)
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *chain) connect(a, b *Node, rate float64) {
+	atA, atB := a.Connect(c.now, b.options.Self, func() {}), b.Connect(c.now, a.options.Self, func() {})
+	c.ways = append(c.ways, way{from: atA, to: atB, rate: rate}, way{from: atB, to: atA, rate: rate})
+}
+
+// step writes every hot row, and one cold row that is never written again.
+func (c *chain) step() {
+	const hot = 200
+	c.now += chainStep
+	version, value := row.Version(c.now/chainStep), make([]byte, hotTable.Width())
+	writes := []Write{{Table: coldTable, Key: coldTable.Key(uint64(version)), Value: value}}
+	for id := range uint64(hot) {
+		writes = append(writes, Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
+	}
+	c.origin.Copy(0).Commit(c.now, version, writes)
+	c.origin.Copy(0).Confirm(version, c.now)
+	for _, n := range c.nodes {
+		n.Tick(c.now)
+	}
+	for i := range c.ways {
+		w := &c.ways[i]
+		for w.credit = min(w.credit, 0) + w.rate*chainStep.Seconds(); w.credit > 0; {
+			frame := w.from.Next(c.now, nil, w.rate)
+			if len(frame) == 0 {
+				break
+			}
+			if err := w.to.Receive(c.now, frame); err != nil {
+				c.Fatal(err)
+			}
+			w.credit -= float64(len(frame))
+		}
+	}
+}
+
+func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
+	for story, relays := range map[string][]string{"it has all its relays": {"relay"}, "one is down": {"relay", "down"}} {
+		c := &chain{T: t}
+		c.origin, c.relay = c.add("origin", "training", Origin), c.add("relay", "east", Relay, relays...)
+		c.origin.Copy(0).SetLeading(true)
+		c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
+		c.connect(c.origin, c.relay, 6000)
+		for c.now < 2*chainTarget {
+			c.step()
+		}
+		age := func() time.Duration { return c.relay.Copy(0).Status(c.now).Age }
+		if age() < chainTarget/2 {
+			t.Fatalf("%s: cold rows wait only %v, so the link is not full", story, age())
+		}
+		host, started := c.add("host", "east", Host, relays...), c.now
+		c.connect(c.relay, host, math.Inf(1))
+		for c.now < started+chainTarget/4 {
+			c.step()
+		}
+		if err, hurried := host.Ready(c.now), age() < chainTarget/2; err != nil || hurried != (len(relays) == 2) {
+			t.Errorf("%s: the frontier is %v old, and the host says: %v", story, age(), err)
+		}
+	}
+}
