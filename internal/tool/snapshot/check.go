@@ -53,6 +53,8 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	}
 	for _, table := range chosen {
 		switch {
+		case table.Retired && len(m.Tables) == 0 && len(m.Renames) == 0 && c.whole && manifest.listsAsEmpty(table.Name):
+			// It was dropped before the export, and stays in the configuration for good.
 		case found[table.Name] && table.Retired:
 			return nil, fmt.Errorf("table %s is retired: leave it out with --table, or remove `retired` from the configuration", table.Name)
 		case found[table.Name]:

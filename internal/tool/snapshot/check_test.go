@@ -139,3 +139,26 @@ func TestOneTableOfASnapshotCanBeRestoredBesideTheLiveOnes(t *testing.T) {
 		t.Errorf("it covers %v: %v", files, err)
 	}
 }
+
+func TestATableNamedLikeAnExportedTensorDoesNotTakeIt(t *testing.T) {
+	for _, name := range []string{"tower.7", "items.ids", "items.weight"} {
+		lookalike := items
+		lookalike.Name = name
+		files, err := Import{Paths: []string{exportOf(t, 1, items, tower)}}.survey([]client.Table{items, tower, lookalike})
+		if err != nil || !slices.Equal(files.tables, []client.Table{items, tower}) {
+			t.Errorf("beside a table %s the snapshot covers %v: %v", name, files, err)
+		}
+	}
+}
+
+// A dropped table stays in the configuration for good, and so is in every later snapshot.
+func TestADroppedTableDoesNotStopARollback(t *testing.T) {
+	dropped := items
+	dropped.Retired = true
+	if files, err := (Import{Paths: []string{exportOf(t, 0, dropped, tower)}}).survey([]client.Table{dropped, tower}); err != nil || !slices.Equal(files.tables, []client.Table{tower}) {
+		t.Errorf("the snapshot covers %v: %v", files, err)
+	}
+	if _, err := (Import{Paths: []string{exportOf(t, 1, dropped, tower)}}).survey([]client.Table{dropped, tower}); err == nil {
+		t.Error("rows of a retired table were passed over in silence")
+	}
+}

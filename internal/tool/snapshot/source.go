@@ -150,12 +150,7 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 	}
 	for i, tensor := range s.header.Tensors {
 		name := cmp.Or(renames[tensor.Name], tensor.Name)
-		table, known := tables[name]
-		part := "weight"
-		if dot := strings.LastIndexByte(name, '.'); !known && dot >= 0 {
-			table, known = tables[name[:dot]]
-			part = name[dot+1:]
-		}
+		table, part, known := tableOf(name, tables, s.header.Metadata[pieceKey] != "" && name == tensor.Name)
 		b := &block{source: s, table: table, weights: s.header.Tensors[i]}
 		layer, notLayer := strconv.ParseUint(part, 10, 64)
 		module, inModule := moduleOf(name, tables)
@@ -187,4 +182,15 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		s.blocks = append(s.blocks, b)
 	}
 	return s.joinModules(modules)
+}
+
+// tableOf splits a tensor's name. A table's name alone stands for its weights, but an export
+// never writes that: its tower.7 is a layer of tower, even if some table is called tower.7.
+func tableOf(name string, tables map[string]client.Table, exported bool) (_ client.Table, part string, known bool) {
+	dot := strings.LastIndexByte(name, '.')
+	if table, known := tables[name]; known && !exported || dot < 0 {
+		return table, "weight", known
+	}
+	table, known := tables[name[:dot]]
+	return table, name[dot+1:], known
 }
