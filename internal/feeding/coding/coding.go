@@ -70,20 +70,6 @@ const (
 	deleted
 )
 
-// warmer reads a byte of each cache line of rows that will soon be coded. In a
-// loop that does nothing else, the processor waits for many of them at once.
-// Keeping their sum stops the compiler from dropping the reads.
-type warmer byte
-
-func (w *warmer) warm(value []byte) {
-	const cacheLine = 64
-	var sum byte
-	for i := 0; i < len(value); i += cacheLine {
-		sum += value[i]
-	}
-	*w += warmer(sum)
-}
-
 const checksumBytes = 4
 
 // checksum is a running hash of a table's rows.

@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding/column"
 	"github.com/larkfeed/freshet/internal/feeding/coding/delta"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // Decoder reads blocks. The zero value is ready. It is not safe for concurrent use.
@@ -20,7 +21,6 @@ type Decoder struct {
 	firstKeys, lastKeys []row.Key
 	rows                []row.Row
 	values              []byte
-	warmer              warmer
 }
 
 // Decode returns all of a block's rows or none. They may alias the block but
@@ -90,7 +90,7 @@ func (d *Decoder) popKinds(t row.Table, bases Bases) error {
 		if len(r.Value) != t.Width() {
 			return ErrBase
 		}
-		d.warmer.warm(r.Value)
+		prefetch.Bytes(r.Value)
 	}
 	coded := counts[fromBase] + counts[fromZero]
 	size := (coded + counts[unchanged]) * t.Width()

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding/column"
 	"github.com/larkfeed/freshet/internal/feeding/coding/delta"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // Encoder makes blocks. The zero value is ready. It is not safe for concurrent use.
@@ -23,7 +24,6 @@ type Encoder struct {
 	changes []*Change
 	kinds   []uint64
 	column  []uint64
-	warmer  warmer
 }
 
 // Append appends a block of the changes to dst, in an order of its own. The
@@ -57,8 +57,8 @@ func (e *Encoder) pushValues(t row.Table, changes []*Change) {
 	e.kinds = slices.Grow(e.kinds[:0], len(changes))[:len(changes)]
 	for _, c := range changes {
 		if c.Base != nil {
-			e.warmer.warm(c.Base)
-			e.warmer.warm(c.Value)
+			prefetch.Bytes(c.Base)
+			prefetch.Bytes(c.Value)
 		}
 	}
 	e.deltas.Start(&e.stack, t)
