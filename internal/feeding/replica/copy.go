@@ -119,7 +119,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		next.feeds.addIf(c.leading, c.id)
 	case Relay:
 		c.observe(now)
-		c.subscribeToRelays(now, peers)
+		c.subscribeToSibling(now, peers)
 		c.refill(now)
 		c.chooseImport(now, peers)
 		c.expireRegions(now)
@@ -128,7 +128,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 		c.offerOnward(now, next)
 	case Host:
 		c.observe(now)
-		c.subscribeToRelays(now, peers)
+		c.followImporter(now, peers)
 	}
 	c.tickHurry(now)
 	c.sweepTombstones(now)

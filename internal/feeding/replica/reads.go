@@ -40,7 +40,7 @@ func newLookups(seed uint64) lookups {
 func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads) {
 	table := row.Table(report.Table)
 	if out.region == nil && !c.importing {
-		return // the host has told our sibling too
+		return // the host tells whichever relay imports
 	}
 	if report.Span != 0 {
 		out.sender.HandleHistory(now, report)

@@ -61,9 +61,7 @@ func (c *Copy) isOurRelay(peer *Peer) bool {
 	return peer.local() && peer.remote.Role == Relay && slices.Contains(c.relays, peer.remote.Name)
 }
 
-// subscribeToRelays takes rows from each of the region's relays of this
-// partition. A host then needs no failover: if one relay dies, the other is already there.
-func (c *Copy) subscribeToRelays(now time.Duration, peers []*Peer) {
+func (c *Copy) subscribeToSibling(now time.Duration, peers []*Peer) {
 	for _, peer := range peers {
 		if c.isOurRelay(peer) {
 			c.subscribe(now, peer)

@@ -145,9 +145,8 @@ func (p *Peer) tick(now time.Duration) {
 	}
 }
 
-// lacksRoutes is never true of a host, which takes rows from its relays whatever they offer.
 func (p *Peer) lacksRoutes() bool {
-	return p.remote.Role != Host && (p.offerSent == nil || !p.offerSent.sameRoutes(p.node.offer.Load()))
+	return p.offerSent == nil || !p.offerSent.sameRoutes(p.node.offer.Load())
 }
 
 // lacksAges can wait for a ping: a packet of its own would cost an acknowledgement on a link that may be full.
