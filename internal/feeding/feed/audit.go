@@ -35,7 +35,7 @@ func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 		pause := float64(a.owed) / (auditShare * max(pace.BytesPerSecond, 1))
 		a.owed, a.resumeAt = 0, max(a.resumeAt, now)+time.Duration(pause*float64(time.Second))
 	}
-	if now < a.resumeAt {
+	if now < a.resumeAt || s.Comparing() {
 		return nil
 	}
 	if a.running == nil && a.wanted {

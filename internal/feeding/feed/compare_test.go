@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,6 +88,29 @@ func TestAComparisonAsksWhileAnswersAreOnTheirWay(t *testing.T) {
 		}
 		if rows, _ := feed.Backlog(); err != nil || rows != 20*deltaRows {
 			t.Errorf("serving %v: it found %d of %d rows: %v", serving, rows, 20*deltaRows, err)
+		}
+	}
+}
+
+func TestOnlyAnEagerFeedSendsRowsBeforeItsComparisonIsAnswered(t *testing.T) {
+	for _, eager := range []bool{false, true} {
+		p := newDeltaPair(t)
+		p.train(p.from, 0, 1, 0.1)
+		_, request := p.to.Subscribe()
+		sender, err := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: eager}).Open(0, request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.train(p.from, 0, 2, 0.1)
+		var sent []*wire.Message
+		for range 4 {
+			sent = sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, new(Scratch), sent)
+		}
+		if rows := slices.ContainsFunc(sent, func(m *wire.Message) bool { return m.GetRows() != nil }); rows != eager {
+			t.Errorf("eager: %v, and rows were sent: %v", eager, rows)
+		}
+		if sender.Progress(0, true) != nil {
+			t.Errorf("eager: %v, and a frontier was promised before the comparison ended", eager)
 		}
 	}
 }

@@ -30,6 +30,7 @@ type Feed struct {
 	// layers is the dense layers in the backlog, oldest first.
 	layers []priority.Ticket
 	delta  bool
+	eager  bool
 	// ahead is the rows of which the receiver has a newer version than we do.
 	// Our value is no base for those.
 	ahead map[priority.Ref]row.Version
@@ -50,6 +51,9 @@ type Options struct {
 	Policy priority.Policy
 	// Delta codes rows against the receiver's values, and compresses those that have none.
 	Delta bool
+	// Eager sends rows while the opening comparison runs, which reads every row and so may take minutes.
+	// A listing can then be out of date, and have a row sent twice. It is not for a link with a budget, nor for Delta.
+	Eager bool
 	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
 	// Such feeds are few and long-lived, so they share a roll.
 	Noted bool
@@ -57,7 +61,7 @@ type Options struct {
 
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
-	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, noted: options.Noted}
+	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, eager: options.Eager, noted: options.Noted}
 	if options.Noted {
 		if column, ok := p.roll.join(); ok {
 			feed.backlog.finder = finder{roll: &p.roll, column: column}

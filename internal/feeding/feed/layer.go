@@ -22,7 +22,7 @@ type transfer struct {
 
 // HasLayer reports whether NextPiece has something to send.
 func (s *Sender) HasLayer() bool {
-	return len(s.transfers)+len(s.feed.layers) > 0 && !s.Comparing() && len(s.outbox) == 0
+	return len(s.transfers)+len(s.feed.layers) > 0 && !s.holdsBack() && len(s.outbox) == 0
 }
 
 // NextPiece returns the next piece of a dense layer. HasLayer must be true.

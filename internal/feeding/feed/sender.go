@@ -16,7 +16,7 @@ type Sender struct {
 	feed *Feed
 	// outbox goes before all else, and so before any Progress that covers it.
 	outbox []*wire.Message
-	// opening is the comparison that begins the session. No row is sent until it is done.
+	// opening is the comparison that begins the session. No Progress is sent until it is done.
 	opening *comparison
 	audit   audit
 	// transfers is the dense layers being sent. The first may be part way.
@@ -137,15 +137,15 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 // Next appends what should be sent next, apart from dense layers and Progress.
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
-	if s.opening.canAsk() && len(s.outbox) == 0 {
-		return append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
-	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
 		return append(out, message)
 	}
-	if s.Comparing() {
+	if s.opening.canAsk() {
+		out = append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
+	}
+	if s.holdsBack() {
 		return out
 	}
 	if message := s.continueAudit(now, pace); message != nil {
@@ -153,6 +153,9 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	}
 	return s.appendRows(now, pace, scratch, out)
 }
+
+// holdsBack reports whether rows must wait for the opening comparison.
+func (s *Sender) holdsBack() bool { return s.Comparing() && !s.feed.eager }
 
 // Progress returns the message that moves the receiver's frontier and dates
 // it, or nil if none can be sent yet. Its marks count back from the arrival

@@ -88,7 +88,7 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 func (c *Copy) attachFeed(out *outbound, preferred bool) bool {
 	remote := out.peer.remote
 	if remote.Site == c.options.Self.Site {
-		out.feed = c.partition.NewFeed(feed.Options{Policy: priority.OldestFirst})
+		out.feed = c.partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
 		return true
 	}
 	region := c.regionFor(remote.Site, out.claimed)
