@@ -31,6 +31,8 @@ type Feed struct {
 	layers []priority.Ticket
 	delta  bool
 	eager  bool
+	// escorted: the session is in the convoy.
+	escorted bool
 	// ahead is the rows of which the receiver has a newer version than we do.
 	// Our value is no base for those.
 	ahead map[priority.Ref]row.Version
@@ -140,6 +142,9 @@ type change struct {
 }
 
 func (f *Feed) record(c *change) {
+	if f.escorted {
+		return
+	}
 	ahead, isAhead := f.ahead[c.ref]
 	if isAhead && ahead <= c.new.Version {
 		delete(f.ahead, c.ref)

@@ -31,6 +31,7 @@ type Partition struct {
 	bases   bases
 	roll    roll
 	feeds   []*Feed
+	convoy  convoy
 }
 
 // NewPartition wraps a set of rows. What its feeds keep is charged to memory.

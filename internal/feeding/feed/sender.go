@@ -28,8 +28,8 @@ type Sender struct {
 	horizon row.Version
 	// marksSent is the time of the last mark that the receiver has.
 	marksSent time.Duration
-	// sent counts the messages that carry rows.
-	sent              uint64
+	// sent counts the messages that carry rows. In a convoy, levelAt is that count when the outbox was last empty.
+	sent, levelAt     uint64
 	drained, restored bool
 }
 
@@ -69,6 +69,9 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 
 // Close ends the session. The feed goes on recording.
 func (s *Sender) Close() {
+	if s.feed.escorted {
+		s.leave()
+	}
 	if s.feed.sender == s {
 		s.feed.sender = nil
 	}
@@ -137,6 +140,11 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 // Next appends what should be sent next, apart from dense layers and Progress.
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	if s.feed.escorted && s.Auditing() {
+		s.goAlone(now)
+	} else if s.feed.escorted && len(s.outbox) == 0 {
+		s.feed.partition.convoy.advance(now, pace, scratch)
+	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
@@ -169,7 +177,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 		s.drained, s.restored = true, s.restored || restored
 	}
 	from := s.promised
-	s.promised = max(from, s.feed.Frontier())
+	s.promised = max(from, s.pending().feed.Frontier())
 	progress := &wire.Progress{
 		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
 		Drained: s.drained, Restored: s.restored,
@@ -188,7 +196,8 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 
 // Idle reports whether the receiver has been sent all that this copy holds.
 func (s *Sender) Idle() bool {
-	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0
+	next := s.pending()
+	return !s.Comparing() && len(s.outbox) == 0 && len(next.transfers) == 0 && next.feed.backlog.rows+next.feed.spill.rows == 0
 }
 
 // HasNews reports whether a Progress now would be the first to say drained or restored.

@@ -194,6 +194,9 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 		out.address(message)
 	}
 	out.late.Store(out.lateness(t.now))
+	if t.pace.Serving && c.restored {
+		out.sender.Join()
+	}
 	more := sentSome && (!out.sender.Idle() || out.sender.Auditing())
 	out.peer.enqueue(out, more, out.sender.HasLayer())
 	return messages
