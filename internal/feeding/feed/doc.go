@@ -22,5 +22,7 @@
 // the comparison finds. An audit is the same comparison over all rows and
 // their values. Whatever else goes wrong, the remedy is a new session.
 //
+// Receivers that are level lack the same rows, so their sessions may share one Feed (convoy.go).
+//
 // Nothing here locks, reads a clock or touches a socket.
 package feed

@@ -1,7 +1,7 @@
 // Package host is the process that holds one shard and answers lookups.
 //
 // A host has no configuration. It asks a relay for the shape of the cluster,
-// and takes rows from both relays of each of its partitions.
+// and takes each partition's rows from whichever of its two relays imports them.
 package host
 
 import (
