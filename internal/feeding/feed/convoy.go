@@ -46,6 +46,9 @@ func (s *Sender) pending() *Sender {
 	return s
 }
 
+// Feed returns the feed that records for the session now.
+func (s *Sender) Feed() *Feed { return s.pending().feed }
+
 // advance takes the lead's next messages to every member.
 func (c *convoy) advance(now time.Duration, pace Pace, scratch *Scratch) {
 	messages := c.lead.appendRows(now, pace, scratch, nil)

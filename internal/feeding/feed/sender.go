@@ -177,7 +177,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 		s.drained, s.restored = true, s.restored || restored
 	}
 	from := s.promised
-	s.promised = max(from, s.pending().feed.Frontier())
+	s.promised = max(from, s.Feed().Frontier())
 	progress := &wire.Progress{
 		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
 		Drained: s.drained, Restored: s.restored,

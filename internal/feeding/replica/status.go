@@ -91,12 +91,13 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		status.ImportsFrom = c.route.value
 	}
 	for _, out := range c.outbound {
+		record := out.sender.Feed()
 		feed := FeedStatus{
-			Site: out.peer.remote.Site, Receiver: out.peer.remote.Name, Age: c.age(now, out.feed.Frontier()),
-			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(), SpilledRows: out.feed.Spilled(),
+			Site: out.peer.remote.Site, Receiver: out.peer.remote.Name, Age: c.age(now, record.Frontier()),
+			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(), SpilledRows: record.Spilled(),
 		}
-		feed.BacklogRows, feed.BacklogBytes = out.feed.Backlog()
-		feed.OverdueRows = out.feed.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
+		feed.BacklogRows, feed.BacklogBytes = record.Backlog()
+		feed.OverdueRows = record.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
 		status.Feeds = append(status.Feeds, feed)
 	}
 	for _, region := range c.regions {
