@@ -25,7 +25,7 @@ type Flow struct {
 	link  *limit
 	meter meter
 
-	weight  int // partitions with a backlog, at the last Ask
+	weight  int // at the last Ask
 	waiting bool
 	served  recent
 
@@ -44,7 +44,7 @@ type Turn struct {
 	Rate float64
 }
 
-// Ask puts the flow in line for a turn. Its weight is the number of its feeds that have a backlog.
+// Ask puts the flow in line for a turn. Its weight is about the number of its feeds that have a backlog.
 func (f *Flow) Ask(weight int) { f.weight, f.waiting = weight, true }
 
 // Observe charges what the kernel has sent since the last reading. Call it every [Step].

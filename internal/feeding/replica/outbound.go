@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -44,8 +43,9 @@ type outbound struct {
 	// These are guarded by the peer's lock: whether the session is in each of its lanes, and until which round.
 	waiting [lanes]bool
 	round   [lanes]uint64
-	// late is the lateness after its last turn.
-	late atomic.Uint32
+	// As of its last turn: the steps by which it is late, and whether the copy feeds no other site.
+	late int
+	sole bool
 }
 
 func (c *Copy) outboundTo(peer *Peer) *outbound {
@@ -193,7 +193,7 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	for _, message := range messages[before:] {
 		out.address(message)
 	}
-	out.late.Store(out.lateness(t.now))
+	out.noteLateness(t.now)
 	if t.pace.Serving && c.restored {
 		out.sender.Join()
 	}

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
-	"sort"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -101,7 +99,7 @@ func (p *Peer) turnBytes(bytesPerSecond float64) int {
 	}
 	balanced := math.Sqrt(balanceBytes * bytesPerSecond * min(max(p.behind, 0), p.node.options.Target).Seconds())
 	usual := min(max(bytesPerSecond*turnTime.Seconds(), balanced, minTurnBytes), maxTurnBytes)
-	timely := bytesPerSecond * (p.node.options.Target / turnsPerTarget).Seconds() / float64(max(1, p.Weight()))
+	timely := bytesPerSecond * (p.node.options.Target / turnsPerTarget).Seconds() / float64(max(1, p.waiting()))
 	return int(min(usual, max(timely, tinyTurnBytes)))
 }
 
@@ -151,89 +149,6 @@ func (p *Peer) lacksRoutes() bool {
 
 // lacksAges can wait for a ping: a packet of its own would cost an acknowledgement on a link that may be full.
 func (p *Peer) lacksAges() bool { return p.remote.Role == Relay && p.offerSent != p.node.offer.Load() }
-
-// Weight returns how many partitions are waiting to send.
-func (p *Peer) Weight() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return max(len(p.queues[rowLane]), len(p.queues[layerLane]))
-}
-
-// dequeue returns the session whose turn it is, or nil, and fills in that turn.
-func (p *Peer) dequeue(t *turn, bytesPerSecond float64) *outbound {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	rows, layers := len(p.queues[rowLane]), len(p.queues[layerLane])
-	switch {
-	case layers > 0 && (rows == 0 || p.credit.bytes > 0):
-		t.lane = layerLane
-	case rows > 0:
-		t.lane = rowLane
-	default:
-		return nil
-	}
-	t.pace.BytesPerSecond = bytesPerSecond / float64(max(1, rows))
-	queue := p.queues[t.lane]
-	out := queue[0]
-	queue[0], p.queues[t.lane], out.waiting[t.lane] = nil, queue[1:], false
-	p.round[t.lane] = out.round[t.lane]
-	return out
-}
-
-// A session waits a round of evenWait for its next turn. Once its rows are past the target, that halves
-// each time they fall a further step behind. So a partition that has changed its sender, and whose whole
-// backlog is due at once, borrows the others' time. The steps end half way to the bound, so that
-// partitions that are past it cannot push the others there.
-const (
-	lateSteps = 6
-	evenWait  = 1 << lateSteps
-)
-
-// lateness returns how many steps a session across sites is behind. The copy's lock is held.
-func (out *outbound) lateness(now time.Duration) uint32 {
-	c := out.copy
-	if out.region == nil {
-		return 0
-	}
-	step := max(1, (c.bound()-c.options.Target)/(2*lateSteps))
-	late := now - c.options.Target - out.feed.LackedSince()
-	return uint32(min(max(late/step, 0), lateSteps))
-}
-
-func (p *Peer) enqueue(out *outbound, rows, layers bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if rows {
-		p.enqueueLocked(out, rowLane)
-	}
-	if layers {
-		p.enqueueLocked(out, layerLane)
-	}
-}
-
-func (p *Peer) enqueueLocked(out *outbound, in lane) {
-	if !out.waiting[in] {
-		out.waiting[in], out.round[in] = true, p.round[in]+evenWait>>out.late.Load()
-		place := sort.Search(len(p.queues[in]), func(i int) bool { return p.queues[in][i].round[in] > out.round[in] })
-		p.queues[in] = slices.Insert(p.queues[in], place, out)
-		p.wake()
-	}
-}
-
-func (p *Peer) attach(out *outbound) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.sessions = append(p.sessions, out)
-}
-
-func (p *Peer) detach(out *outbound) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.sessions = without(p.sessions, out)
-	for in := range lanes {
-		p.queues[in] = without(p.queues[in], out)
-	}
-}
 
 // layerCredit lets a dense layer go first without letting a stream of them
 // starve rows: over time, layers get at most half of a busy connection.

@@ -11,7 +11,7 @@ import (
 
 func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 	wide := row.NewTable("wide", row.FP32, 64)
-	writes := make([]Write, 6000)
+	writes := make([]Write, 9000)
 	noise := rand.NewChaCha8([32]byte{})
 	for i := range writes {
 		writes[i] = Write{Table: wide, Key: wide.Key(uint64(i)), Value: make([]byte, wide.Width())}
@@ -20,10 +20,11 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 	for _, each := range []struct {
 		ages        [2]time.Duration
 		least, most float64
+		weight      int
 	}{
-		{[2]time.Duration{45 * time.Second, 0}, 0.7, 1.4},
-		{[2]time.Duration{80 * time.Second, 0}, 6, 64},
-		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4},
+		{[2]time.Duration{45 * time.Second, 0}, 0.7, 1.4, 2},
+		{[2]time.Duration{80 * time.Second, 0}, 6, 64, 5},
+		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4, 16},
 	} {
 		p := newPair(t)
 		p.origin.memory.Fixed, p.now = 1<<30, 2*time.Hour
@@ -39,6 +40,15 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		copies := p.relay.Status(p.now).Copies
 		if ratio := float64(copies[0].Rows) / float64(copies[1].Rows); !(ratio >= each.least && ratio <= each.most) {
 			t.Errorf("with rows waiting for %v, %d and %d were sent", each.ages, copies[0].Rows, copies[1].Rows)
+		}
+		if got := p.toRelay.Weight(); got != 2 {
+			t.Errorf("with rows waiting for %v, the region claims %d of a budget that another needs too", each.ages, got)
+		}
+		for c := range p.origin.held {
+			c.removeRegion(c.region("west"))
+		}
+		if p.run(t, 2, untouched); p.toRelay.Weight() < each.weight || p.toRelay.Weight() > 2*each.weight-2 {
+			t.Errorf("with rows waiting for %v, the only region claims %d", each.ages, p.toRelay.Weight())
 		}
 	}
 }
