@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
@@ -28,6 +29,30 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	}
 	m.drive(now)
 	return nil
+}
+
+// restingBytes is the most that a follower lets gather.
+const restingBytes = 4 << 20
+
+// resting reports whether committed entries may wait. Nobody waits for a follower's rows, so it
+// applies them in bulk, at each confirmation. What the entries of one group touch in common
+// then comes into the processor's cache once, and the lane wakes once.
+func (m *member) resting() bool {
+	if m.reign != nil || m.leader == raft.None || len(m.confirmed) > 0 || len(m.pending) > 0 {
+		return false
+	}
+	bytes := 0
+	for _, message := range m.committed {
+		bytes += Message{raft: message}.Size()
+	}
+	return bytes < restingBytes
+}
+
+func (m *member) applyCommitted() {
+	for _, message := range m.committed {
+		m.apply(message)
+	}
+	m.committed = nil
 }
 
 // apply passes committed entries to the machine's lane. Rosters take effect here and now.

@@ -100,6 +100,10 @@ func (m *member) takeConfirmations(now time.Duration, states []raft.ReadState) {
 			m.confirmed = append(m.confirmed, c)
 		}
 	}
+}
+
+// releaseConfirmations passes on those whose entries the machine has been handed.
+func (m *member) releaseConfirmations() {
 	for len(m.confirmed) > 0 && m.confirmed[0].index <= m.handed.Index {
 		c := m.confirmed[0]
 		m.confirmed = m.confirmed[1:]

@@ -79,9 +79,13 @@ func (m *member) drive(now time.Duration) {
 			m.deliver(afterSync...)
 		}
 		if toApply != nil {
-			m.apply(toApply)
+			m.committed = append(m.committed, toApply)
 		}
 		m.takeConfirmations(now, ready.ReadStates)
+		if !m.resting() {
+			m.applyCommitted()
+		}
+		m.releaseConfirmations()
 	}
 }
 

@@ -34,6 +34,8 @@ type member struct {
 	unsynced int
 	// generation counts restarts, of which only the last takes effect.
 	generation int
+	// committed is what Raft has given out to be applied, and is not yet handed on.
+	committed []*raftpb.Message
 	// handed is the last entry passed to the machine's lane, and roster is as of that entry.
 	handed  position
 	roster  roster
@@ -63,7 +65,7 @@ type pendingRoster struct {
 func (m *member) stop() {
 	m.abdicate()
 	m.failRequests()
-	m.raft, m.leader = nil, raft.None
+	m.raft, m.leader, m.committed = nil, raft.None, nil
 }
 
 // restart makes a new RawNode once hard, w and all earlier writes are durable.
