@@ -52,8 +52,11 @@ type member struct {
 
 	election
 	confirmations
-	reign   *reign // nil unless it leads
-	fetchAt time.Duration
+	reign *reign // nil unless it leads
+	// probing is set while Raft answers a follower that may have lost entries.
+	probing  bool
+	polledAt time.Duration
+	fetchAt  time.Duration
 }
 
 type pendingRoster struct {
@@ -145,7 +148,7 @@ func (m *member) tick(now time.Duration) {
 	if m.raft == nil {
 		return
 	}
-	m.poll()
+	m.poll(now)
 	m.releaseEntries()
 	if !m.admitted {
 		return
@@ -174,11 +177,11 @@ func (m *member) releaseEntries() {
 	m.storage.release(done)
 }
 
-func (m *member) poll() {
-	if m.polling || m.handed.Index == 0 {
+func (m *member) poll(now time.Duration) {
+	if m.polling || m.handed.Index == 0 || m.resting() && now-m.polledAt < followEvery {
 		return
 	}
-	m.polling = true
+	m.polling, m.polledAt = true, now
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
 		if m.polling = false; m.group.member != m {
