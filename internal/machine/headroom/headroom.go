@@ -37,7 +37,7 @@ func Limit(ctx context.Context, bytes uint64) {
 		}
 		metrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		garbage := min(max(allocated-before, leastBytes, bytes*bytes>>27), bytes)
+		garbage := min(max(allocated-before, leastBytes), bytes)
 		percent := int(min(max(100*garbage/(live+1), leastPercent), mostPercent))
 		before = allocated
 		// Setting it stops the world, so small changes are not worth making.

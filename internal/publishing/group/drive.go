@@ -15,9 +15,7 @@ func (m *member) receive(now time.Duration, from string, message *raftpb.Message
 	}
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left
 	m.heed(now, message)
-	m.probing = message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
 	m.drive(now)
-	m.probing = false
 }
 
 // screen reports whether Raft may see a message.
@@ -118,8 +116,6 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			continue
 		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
 			continue
-		case m.onlyCommits(message):
-			continue
 		case kind == raftpb.MsgHeartbeat:
 			m.nameCommitted(message)
 		}
@@ -127,12 +123,6 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
 		}
 	}
-}
-
-// onlyCommits reports whether a message would do no more than tell a follower of a commit. Those and their
-// answers are half of a quiet group's messages, and the next append or heartbeat says the same in time.
-func (m *member) onlyCommits(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !m.probing && len(m.pending) == 0
 }
 
 // nameCommitted adds to a heartbeat the term of its commit index. Raft alone would have

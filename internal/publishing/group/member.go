@@ -52,11 +52,8 @@ type member struct {
 
 	election
 	confirmations
-	reign *reign // nil unless it leads
-	// probing is set while Raft answers a follower that may have lost entries.
-	probing  bool
-	polledAt time.Duration
-	fetchAt  time.Duration
+	reign   *reign // nil unless it leads
+	fetchAt time.Duration
 }
 
 type pendingRoster struct {
@@ -148,7 +145,7 @@ func (m *member) tick(now time.Duration) {
 	if m.raft == nil {
 		return
 	}
-	m.poll(now)
+	m.poll()
 	m.releaseEntries()
 	if !m.admitted {
 		return
@@ -177,11 +174,11 @@ func (m *member) releaseEntries() {
 	m.storage.release(done)
 }
 
-func (m *member) poll(now time.Duration) {
-	if m.polling || m.handed.Index == 0 || m.resting() && now-m.polledAt < followEvery {
+func (m *member) poll() {
+	if m.polling || m.handed.Index == 0 {
 		return
 	}
-	m.polling, m.polledAt = true, now
+	m.polling = true
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
 		if m.polling = false; m.group.member != m {

@@ -91,7 +91,7 @@ type Machine interface {
 	// Confirm says that all that was committed before asOf has been applied.
 	Confirm(asOf time.Duration)
 	SetLeading(leading bool)
-	// Poll is called about once a tick, and on a follower less often.
+	// Poll is called about once a tick.
 	Poll(now time.Duration) Condition
 	// BeginDigest returns an entry that has every member digest its state. The
 	// leader's notes carry the round on, and each Condition shows how it ended.
