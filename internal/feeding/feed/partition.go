@@ -79,7 +79,9 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 		p.planner.Written(arrival.Now, change.ref)
 	}
 	for _, feed := range p.feeds {
-		feed.record(&change)
+		if !feed.noted || !feed.standby { // a follower records nothing, and as leader finds its backlog by comparing
+			feed.record(&change)
+		}
 	}
 	p.set(table, slot, r)
 }
