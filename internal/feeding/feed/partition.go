@@ -79,9 +79,7 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 		p.planner.Written(arrival.Now, change.ref)
 	}
 	for _, feed := range p.feeds {
-		if !feed.noted || !feed.standby { // a follower records nothing, and as leader finds its backlog by comparing
-			feed.record(&change)
-		}
+		feed.record(&change)
 	}
 	p.set(table, slot, r)
 }

@@ -128,8 +128,8 @@ func (c *Copy) TakeNote() []byte {
 	defer c.mu.Unlock()
 	note := &wire.Note{Author: c.options.Self.Incarnation}
 	for _, region := range c.regions {
-		if region.feed.TakeDeliveries(); region.noteDue {
-			note.Deliveries = append(note.Deliveries, &wire.Delivery{Region: region.site, Frontier: uint64(region.feed.Frontier())})
+		if rows := region.feed.TakeDeliveries(); rows != nil || region.noteDue {
+			note.Deliveries = append(note.Deliveries, &wire.Delivery{Region: region.site, Frontier: uint64(region.feed.Frontier()), Rows: rows})
 		}
 		region.noteDue = false
 	}
