@@ -167,7 +167,7 @@ func (f *Feed) record(c *change) {
 	if c.Importance > 0 {
 		*f.backlog.importances.At(uint32(ticket)) += c.Importance
 	}
-	if f.standby || waiting && f.noted && c.Importance == 0 && !c.new.Deleted() { // a rewrite leaves the row's turn as it was
+	if f.standby {
 		return
 	}
 	entry := f.backlog.at(ticket)

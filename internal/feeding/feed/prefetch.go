@@ -37,7 +37,7 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	}
 	p.bases.prefetchRoom(table.Number, newBases)
 	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows && !feed.standby && !feed.noted {
+		if feed.backlog.rows > cachedRows && !feed.standby {
 			feed.prefetchBases(table, slots, true)
 		}
 	}
@@ -50,7 +50,7 @@ func (f *Feed) prefetchWrites(table *rowset.Table, slots []store.Slot) (made int
 		case !waiting:
 			made++
 			f.queue.PrefetchRow(refOf(table, slot))
-		case !f.standby && !f.noted:
+		case !f.standby:
 			f.prefetchEntry(ticket)
 		}
 	}
