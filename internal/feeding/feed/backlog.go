@@ -29,9 +29,8 @@ type lack struct {
 // backlog is the rows that a receiver lacks. It alone decides how far the
 // frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	roll   *roll
-	column int
-	lacks  paged.Array[lack] // by ticket
+	finder
+	lacks paged.Array[lack] // by ticket
 	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
 	importances paged.Array[float32]
 	tickets     tickets
@@ -40,21 +39,7 @@ type backlog struct {
 	bytes       int64
 }
 
-// newBacklog takes a column in a roll, or else has a roll of its own.
-func newBacklog(shared *roll) backlog {
-	if column, ok := shared.join(); ok {
-		return backlog{roll: shared, column: column}
-	}
-	return newBacklog(&roll{})
-}
-
 func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
-
-// find returns priority.NoTicket for a row that is not waiting.
-func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
-	ticket := b.roll.find(ref, b.column)
-	return ticket, ticket != priority.NoTicket
-}
 
 // from yields the entries from a ticket on. The loop's body may change the backlog.
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
@@ -71,7 +56,7 @@ func (b *backlog) add(entry lack) priority.Ticket {
 	ticket := b.tickets.take()
 	entry.counted = b.floors.Add(entry.floor)
 	*b.at(ticket) = entry
-	b.roll.list(entry.ref, b.column, ticket)
+	b.list(entry.ref, ticket)
 	b.rows++
 	b.bytes += int64(entry.bytes)
 	return ticket
@@ -85,7 +70,7 @@ func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
 
 func (b *backlog) remove(ticket priority.Ticket) {
 	entry := b.at(ticket)
-	b.roll.unlist(entry.ref, b.column)
+	b.unlist(entry.ref)
 	b.floors.Remove(entry.counted)
 	if b.importances.Get(uint32(ticket)) != 0 {
 		*b.importances.At(uint32(ticket)) = 0
@@ -103,11 +88,11 @@ func (b *backlog) trim(end priority.Ticket) {
 
 // close empties the backlog, and gives up its column.
 func (b *backlog) close() {
-	if len(b.roll.joined) > 1 {
+	if b.roll != nil {
 		for _, entry := range b.from(0) {
-			b.roll.unlist(entry.ref, b.column)
+			b.unlist(entry.ref)
 		}
 		b.roll.joined[b.column] = false
 	}
-	*b = newBacklog(&roll{})
+	*b = backlog{}
 }

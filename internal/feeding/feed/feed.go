@@ -64,8 +64,10 @@ type Options struct {
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
 	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, eager: options.Eager, noted: options.Noted}
-	if feed.backlog = newBacklog(&roll{}); options.Noted {
-		feed.backlog = newBacklog(&p.roll)
+	if options.Noted {
+		if column, ok := p.roll.join(); ok {
+			feed.backlog.finder = finder{roll: &p.roll, column: column}
+		}
 	}
 	feed.StandBy()
 	p.feeds = append(p.feeds, feed)

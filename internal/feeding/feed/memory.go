@@ -67,7 +67,7 @@ func (a *account) set(used, rows int64) {
 
 // entryBytes is the most that a waiting row takes, with the collector's tenth.
 func (f *Feed) entryBytes() int64 {
-	if f.noted {
+	if f.backlog.roll != nil {
 		return rowBytes * 11 / 10
 	}
 	return (rowBytes + mapBytes) * 11 / 10

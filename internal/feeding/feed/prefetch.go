@@ -23,9 +23,9 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 		p.roll.prefetch(refOf(table, slot))
 	}
 	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows && feed.backlog.roll != &p.roll {
+		if feed.backlog.rows > cachedRows && feed.backlog.roll == nil {
 			for _, slot := range slots {
-				feed.backlog.roll.prefetch(refOf(table, slot))
+				feed.backlog.prefetch(refOf(table, slot))
 			}
 		}
 	}
@@ -81,7 +81,7 @@ func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []r
 	slots = table.Guess(slots, keys)
 	for _, slot := range slots {
 		table.PrefetchRow(slot, false)
-		f.backlog.roll.prefetch(refOf(table, slot))
+		f.backlog.prefetch(refOf(table, slot))
 		f.queue.PrefetchRow(refOf(table, slot))
 	}
 	for _, slot := range slots {
@@ -102,12 +102,12 @@ func (s *Sender) PrefetchReads(id row.Table, firsts []row.Key) {
 func (f *Feed) prefetchForSending(entry lack) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), true)
 	f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
-	f.backlog.roll.prefetch(entry.ref)
+	f.backlog.prefetch(entry.ref)
 }
 
 func (f *Feed) prefetchForSaving(entry *lack) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), false)
-	f.backlog.roll.prefetch(entry.ref)
+	f.backlog.prefetch(entry.ref)
 	// Most bases are shared, and go with the first feed.
 	if f == f.partition.feeds[0] {
 		f.partition.bases.prefetch(entry.ref.Table, entry.base, true)

@@ -4,15 +4,18 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/storage/paged"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
-// roll finds a waiting row's tickets, and has a column for each backlog that uses it.
-// The regions' backlogs share one, so that one cache line tells a write which of them lack the row.
+// roll holds each row's tickets in all of an origin's feeds, side by side. So one
+// cache line tells a write which regions already lack the row. It takes four bytes
+// for each row and feed, waiting or not, and so suits only a few, long backlogs.
 type roll struct {
-	// joined says which columns have a backlog. Its length is fixed by the first row.
+	// joined says which columns have a feed. Its length is fixed by the first page.
 	joined []bool
-	tables []ticketMap
+	// tables holds pages of rows. A cell is the complement of a ticket, so that zero is none.
+	tables [][][]priority.Ticket
 }
 
 // join returns an empty column, if there is one or there is still time to add one.
@@ -26,111 +29,75 @@ func (r *roll) join() (column int, ok bool) {
 	return column, column >= 0
 }
 
-// find returns priority.NoTicket for a row that is not waiting.
-func (r *roll) find(ref priority.Ref, column int) priority.Ticket {
-	if int(ref.Table) >= len(r.tables) {
-		return priority.NoTicket
+// cell returns nil if no row of its page has ever waited.
+func (r *roll) cell(ref priority.Ref, column int) *priority.Ticket {
+	page, offset := paged.Locate(ref.Slot)
+	if int(ref.Table) >= len(r.tables) || page >= len(r.tables[ref.Table]) {
+		return nil
 	}
-	m := &r.tables[ref.Table]
-	return priority.Ticket(^m.words[m.seek(ref.Slot+1)+1+column])
+	return &r.tables[ref.Table][page][offset*len(r.joined)+column]
+}
+
+func (r *roll) grow(ref priority.Ref) {
+	for int(ref.Table) >= len(r.tables) {
+		r.tables = append(r.tables, nil)
+	}
+	page, _ := paged.Locate(ref.Slot)
+	for pages := &r.tables[ref.Table]; page >= len(*pages); {
+		*pages = append(*pages, make([]priority.Ticket, paged.Size(len(*pages))*len(r.joined)))
+	}
+}
+
+func (r *roll) prefetch(ref priority.Ref) {
+	if cell := r.cell(ref, 0); cell != nil {
+		prefetch.Value(cell)
+	}
+}
+
+// finder finds a waiting row's ticket: in a column of a roll if it has one, and else in maps of its own.
+type finder struct {
+	roll    *roll
+	column  int
+	byTable []ticketMap
+}
+
+// find returns priority.NoTicket for a row that is not waiting.
+func (f *finder) find(ref priority.Ref) (priority.Ticket, bool) {
+	if f.roll != nil {
+		if cell := f.roll.cell(ref, f.column); cell != nil {
+			return ^*cell, *cell != 0
+		}
+	} else if int(ref.Table) < len(f.byTable) {
+		return f.byTable[ref.Table].find(ref.Slot)
+	}
+	return priority.NoTicket, false
 }
 
 // prefetch prepares for a find.
-func (r *roll) prefetch(ref priority.Ref) {
-	if int(ref.Table) < len(r.tables) {
-		m := &r.tables[ref.Table]
-		at := m.home(ref.Slot + 1)
-		prefetch.Value(&m.words[at])
-		prefetch.Value(&m.words[min(at+2*m.width, len(m.words))-1])
+func (f *finder) prefetch(ref priority.Ref) {
+	if f.roll != nil {
+		f.roll.prefetch(ref)
+	} else if int(ref.Table) < len(f.byTable) {
+		f.byTable[ref.Table].prefetch(ref.Slot)
 	}
 }
 
-func (r *roll) list(ref priority.Ref, column int, ticket priority.Ticket) {
-	for int(ref.Table) >= len(r.tables) {
-		width := 1 + len(r.joined)
-		r.tables = append(r.tables, ticketMap{words: make([]uint32, width), width: width, cells: 1})
+func (f *finder) list(ref priority.Ref, ticket priority.Ticket) {
+	if f.roll != nil {
+		f.roll.grow(ref)
+		*f.roll.cell(ref, f.column) = ^ticket
+		return
 	}
-	m := &r.tables[ref.Table]
-	m.words[m.add(ref.Slot+1)+1+column] = ^uint32(ticket)
+	for int(ref.Table) >= len(f.byTable) {
+		f.byTable = append(f.byTable, ticketMap{})
+	}
+	f.byTable[ref.Table].add(ref.Slot, ticket)
 }
 
-func (r *roll) unlist(ref priority.Ref, column int) {
-	m := &r.tables[ref.Table]
-	at := m.seek(ref.Slot + 1)
-	if m.words[at+1+column] = 0; slices.Max(m.cell(at)[1:]) == 0 {
-		m.remove(at)
-	}
-}
-
-// ticketMap is one table's part of a roll: a hash table with linear probing.
-// Unlike a Go map it can be prefetched, and shrinks.
-//
-// A cell is one more than a slot, and then the complement of each ticket. So zeros are a vacancy, and no ticket.
-type ticketMap struct {
-	words               []uint32
-	width, cells, count int
-}
-
-// A map is rebuilt about half full, once it is 3/4 full or under 1/4. spareCells
-// keeps a short backlog that comes and goes from rebuilding it each time.
-const spareCells = 512
-
-func (m *ticketMap) cell(at int) []uint32 { return m.words[at : at+m.width] }
-
-func (m *ticketMap) home(successor uint32) int {
-	hash := uint64(successor) * 0x9e3779b97f4a7c15
-	return m.width * int((hash^hash>>32)*0x9e3779b97f4a7c15>>32*uint64(m.cells)>>32)
-}
-
-func (m *ticketMap) next(at int) int {
-	if at += m.width; at == len(m.words) {
-		return 0
-	}
-	return at
-}
-
-// seek returns the place of a slot's cell, or of the vacancy where it would go.
-func (m *ticketMap) seek(successor uint32) int {
-	at := m.home(successor)
-	for m.words[at] != successor && m.words[at] != 0 {
-		at = m.next(at)
-	}
-	return at
-}
-
-// add returns the place of a slot's cell, which it makes if need be.
-func (m *ticketMap) add(successor uint32) int {
-	if count := m.count + 1; 4*count > 3*m.cells {
-		m.rebuild(2*count + min(count, spareCells))
-	}
-	at := m.seek(successor)
-	if m.words[at] == 0 {
-		m.words[at] = successor
-		m.count++
-	}
-	return at
-}
-
-// remove closes the gap with any later cell whose probe passed over it.
-func (m *ticketMap) remove(gap int) {
-	for at := m.next(gap); m.words[at] != 0; at = m.next(at) {
-		if home := m.home(m.words[at]); uint(at-home) >= uint(at-gap) {
-			copy(m.cell(gap), m.cell(at))
-			gap = at
-		}
-	}
-	clear(m.cell(gap))
-	if m.count--; 4*(m.count+spareCells) < m.cells {
-		m.rebuild(2 * (m.count + spareCells))
-	}
-}
-
-func (m *ticketMap) rebuild(cells int) {
-	old := m.words
-	m.words, m.cells = make([]uint32, cells*m.width), cells
-	for cell := range slices.Chunk(old, m.width) {
-		if cell[0] != 0 {
-			copy(m.cell(m.seek(cell[0])), cell)
-		}
+func (f *finder) unlist(ref priority.Ref) {
+	if f.roll != nil {
+		*f.roll.cell(ref, f.column) = 0
+	} else {
+		f.byTable[ref.Table].remove(ref.Slot)
 	}
 }

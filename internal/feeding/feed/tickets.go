@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // tickets hands out the lowest number that is free. So the high ones that a
@@ -68,5 +69,89 @@ func (t *tickets) release(ticket priority.Ticket) {
 	t.firstRoomy = min(t.firstRoomy, word/64)
 	for len(t.taken) > 0 && t.taken[len(t.taken)-1] == 0 {
 		t.taken = t.taken[:len(t.taken)-1]
+	}
+}
+
+// ticketMap finds the tickets of one table's rows by their slots. It is a hash
+// table with linear probing; unlike a Go map it can be prefetched, and shrinks.
+type ticketMap struct {
+	cells []cell
+	count int
+}
+
+// cell holds one more than a slot, so that the zero value is vacant.
+type cell struct {
+	successor uint32
+	ticket    priority.Ticket
+}
+
+// A map is rebuilt about half full, once it is 3/4 full or under 1/4. spareCells
+// keeps a short backlog that comes and goes from rebuilding it each time.
+const spareCells = 512
+
+func (m *ticketMap) home(successor uint32) int {
+	hash := uint64(successor) * 0x9e3779b97f4a7c15
+	return int((hash ^ hash>>32) * 0x9e3779b97f4a7c15 >> 32 * uint64(len(m.cells)) >> 32)
+}
+
+func (m *ticketMap) next(at int) int {
+	if at++; at == len(m.cells) {
+		return 0
+	}
+	return at
+}
+
+// seek returns the place of a slot's cell, or of the vacancy where it would go.
+func (m *ticketMap) seek(successor uint32) int {
+	at := m.home(successor)
+	for m.cells[at].successor != successor && m.cells[at].successor != 0 {
+		at = m.next(at)
+	}
+	return at
+}
+
+func (m *ticketMap) prefetch(slot uint32) {
+	if m.count > 0 {
+		prefetch.Value(&m.cells[m.home(slot+1)])
+	}
+}
+
+func (m *ticketMap) find(slot uint32) (priority.Ticket, bool) {
+	if m.count > 0 {
+		if found := m.cells[m.seek(slot+1)]; found.successor != 0 {
+			return found.ticket, true
+		}
+	}
+	return priority.NoTicket, false
+}
+
+func (m *ticketMap) add(slot uint32, ticket priority.Ticket) {
+	if m.count++; 4*m.count > 3*len(m.cells) {
+		m.rebuild(2*m.count + min(m.count, spareCells))
+	}
+	m.cells[m.seek(slot+1)] = cell{slot + 1, ticket}
+}
+
+// remove closes the gap with any later cell whose probe passed over it.
+func (m *ticketMap) remove(slot uint32) {
+	gap := m.seek(slot + 1)
+	for at := m.next(gap); m.cells[at].successor != 0; at = m.next(at) {
+		if home := m.home(m.cells[at].successor); uint32(at-home) >= uint32(at-gap) {
+			m.cells[gap], gap = m.cells[at], at
+		}
+	}
+	m.cells[gap] = cell{}
+	if m.count--; 4*(m.count+spareCells) < len(m.cells) {
+		m.rebuild(2 * (m.count + spareCells))
+	}
+}
+
+func (m *ticketMap) rebuild(size int) {
+	old := m.cells
+	m.cells = make([]cell, size)
+	for _, c := range old {
+		if c.successor != 0 {
+			m.cells[m.seek(c.successor)] = c
+		}
 	}
 }
