@@ -29,8 +29,8 @@ type lack struct {
 // backlog is the rows that a receiver lacks. It alone decides how far the
 // frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	finder
-	lacks paged.Array[lack] // by ticket
+	byTable []ticketMap
+	lacks   paged.Array[lack] // by ticket
 	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
 	importances paged.Array[float32]
 	tickets     tickets
@@ -40,6 +40,21 @@ type backlog struct {
 }
 
 func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
+
+// find returns priority.NoTicket for a row that is not waiting.
+func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
+	if int(ref.Table) >= len(b.byTable) {
+		return priority.NoTicket, false
+	}
+	return b.byTable[ref.Table].find(ref.Slot)
+}
+
+// prefetch prepares for a find.
+func (b *backlog) prefetch(ref priority.Ref) {
+	if int(ref.Table) < len(b.byTable) {
+		b.byTable[ref.Table].prefetch(ref.Slot)
+	}
+}
 
 // from yields the entries from a ticket on. The loop's body may change the backlog.
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
@@ -56,7 +71,10 @@ func (b *backlog) add(entry lack) priority.Ticket {
 	ticket := b.tickets.take()
 	entry.counted = b.floors.Add(entry.floor)
 	*b.at(ticket) = entry
-	b.list(entry.ref, ticket)
+	for int(entry.ref.Table) >= len(b.byTable) {
+		b.byTable = append(b.byTable, ticketMap{})
+	}
+	b.byTable[entry.ref.Table].add(entry.ref.Slot, ticket)
 	b.rows++
 	b.bytes += int64(entry.bytes)
 	return ticket
@@ -70,7 +88,7 @@ func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
 
 func (b *backlog) remove(ticket priority.Ticket) {
 	entry := b.at(ticket)
-	b.unlist(entry.ref)
+	b.byTable[entry.ref.Table].remove(entry.ref.Slot)
 	b.floors.Remove(entry.counted)
 	if b.importances.Get(uint32(ticket)) != 0 {
 		*b.importances.At(uint32(ticket)) = 0
@@ -84,15 +102,4 @@ func (b *backlog) remove(ticket priority.Ticket) {
 func (b *backlog) trim(end priority.Ticket) {
 	b.lacks.Trim(uint32(end))
 	b.importances.Trim(uint32(end))
-}
-
-// close empties the backlog, and gives up its column.
-func (b *backlog) close() {
-	if b.roll != nil {
-		for _, entry := range b.from(0) {
-			b.unlist(entry.ref)
-		}
-		b.roll.joined[b.column] = false
-	}
-	*b = backlog{}
 }

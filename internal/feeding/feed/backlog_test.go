@@ -57,28 +57,3 @@ func TestABacklogThatNeverEmptiesGivesBackWhatALoadNeeded(t *testing.T) {
 		t.Errorf("%d waiting rows take %d tickets and %d cells", b.rows, end, cells)
 	}
 }
-
-func TestBacklogsShareARollAndLeaveItClean(t *testing.T) {
-	var shared roll
-	join := func() *backlog {
-		column, ok := shared.join()
-		if !ok {
-			return nil
-		}
-		return &backlog{finder: finder{roll: &shared, column: column}}
-	}
-	first, second, ref := join(), join(), priority.Ref{Table: 1, Slot: 70_000}
-	first.add(lack{ref: priority.Ref{Table: 1, Slot: ref.Slot + 1}})
-	mine := first.add(lack{ref: ref})
-	if _, waiting := second.find(ref); waiting || join() != nil {
-		t.Fatal("two backlogs have the same column")
-	}
-	second.add(lack{ref: ref})
-	second.close()
-	if _, waiting := join().find(ref); waiting {
-		t.Error("a new backlog has the rows of a closed one")
-	}
-	if ticket, waiting := first.find(ref); !waiting || ticket != mine {
-		t.Errorf("the other backlog has ticket %d (%t), not %d", ticket, waiting, mine)
-	}
-}

@@ -57,18 +57,12 @@ type Options struct {
 	// A listing can then be out of date, and have a row sent twice. It is not for a link with a budget, nor for Delta.
 	Eager bool
 	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
-	// Such feeds are few and long-lived, so they share a roll.
 	Noted bool
 }
 
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
 	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, eager: options.Eager, noted: options.Noted}
-	if options.Noted {
-		if column, ok := p.roll.join(); ok {
-			feed.backlog.finder = finder{roll: &p.roll, column: column}
-		}
-	}
 	feed.StandBy()
 	p.feeds = append(p.feeds, feed)
 	return feed
@@ -104,8 +98,7 @@ func (f *Feed) Close() {
 	for _, entry := range f.backlog.from(0) {
 		f.partition.bases.release(entry.ref.Table, entry.base)
 	}
-	f.backlog.close()
-	f.spill, f.sender = spill{}, nil
+	f.backlog, f.spill, f.sender = backlog{}, spill{}, nil
 	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
 }
 

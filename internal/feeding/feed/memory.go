@@ -25,9 +25,9 @@ const (
 	// ticketsInWord is how many entries a feed is charged for at a time.
 	ticketsInWord = 64
 
-	// rowBytes is what a waiting row takes in one feed. A follower is charged
-	// for a place in a queue too, since it may come to lead.
-	rowBytes                    = int64(unsafe.Sizeof(lack{})) + importanceBytes + queueBytes
+	// entryBytes is the most that a waiting row takes in one feed, with the collector's tenth.
+	// A follower is charged for a place in a queue too, since it may come to lead.
+	entryBytes                  = (int64(unsafe.Sizeof(lack{})) + importanceBytes + queueBytes + mapBytes) * 11 / 10
 	importanceBytes, queueBytes = 4, 48
 	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
 	mapBytes = 28
@@ -65,14 +65,6 @@ func (a *account) set(used, rows int64) {
 	a.rows = rows
 }
 
-// entryBytes is the most that a waiting row takes, with the collector's tenth.
-func (f *Feed) entryBytes() int64 {
-	if f.backlog.roll != nil {
-		return rowBytes * 11 / 10
-	}
-	return (rowBytes + mapBytes) * 11 / 10
-}
-
 // admits reports whether the backlog may take one more row. A receiver that keeps
 // up may use all the memory there is. Dense layers are few, and always fit.
 func (f *Feed) admits(ref priority.Ref, floor row.Version) bool {
@@ -88,14 +80,14 @@ func (f *Feed) admits(ref priority.Ref, floor row.Version) bool {
 // Switches share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
 func (f *Feed) hasRoom(entries int) bool {
 	a := &f.partition.account
-	return int64(entries)*f.entryBytes()*a.memory.partitions.Load() <= a.free()
+	return int64(entries)*entryBytes*a.memory.partitions.Load() <= a.free()
 }
 
 // reserve charges for the room that a ticket needs.
 func (f *Feed) reserve(ticket priority.Ticket) {
 	if ticket >= f.reserved {
 		end := f.backlog.tickets.end()
-		f.partition.account.charge(int64(end-f.reserved) * f.entryBytes())
+		f.partition.account.charge(int64(end-f.reserved) * entryBytes)
 		f.reserved = end
 	}
 }
@@ -111,7 +103,7 @@ func (p *Partition) shed() {
 	}
 	allowed /= memory.partitions.Load()
 	for _, f := range p.feeds {
-		allowed -= int64(f.reserved) * f.entryBytes()
+		allowed -= int64(f.reserved) * entryBytes
 	}
 	for _, f := range p.feeds {
 		if f.sender != nil || f.backlog.floors.Lowest(p.overdue) == p.overdue {
@@ -146,7 +138,7 @@ func (p *Partition) Settle(overdue row.Version) {
 	used := p.bases.shrink()
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()
-		used += int64(f.reserved)*f.entryBytes() + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
+		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
 	}
 	_, _, rows := p.Rows.Size()
 	p.account.set(used, rows)

@@ -29,7 +29,6 @@ type Partition struct {
 	// overdue is a version from about a target ago; see Settle.
 	overdue row.Version
 	bases   bases
-	roll    roll
 	feeds   []*Feed
 	convoy  convoy
 }

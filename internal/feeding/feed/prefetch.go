@@ -20,10 +20,9 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	for _, slot := range slots {
 		table.PrefetchRow(slot, true)
 		p.planner.Prefetch(refOf(table, slot))
-		p.roll.prefetch(refOf(table, slot))
 	}
 	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows && feed.backlog.roll == nil {
+		if feed.backlog.rows > cachedRows {
 			for _, slot := range slots {
 				feed.backlog.prefetch(refOf(table, slot))
 			}
