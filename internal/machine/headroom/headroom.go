@@ -1,4 +1,4 @@
-// Package headroom keeps the garbage collector from doubling a node's heap.
+// Package headroom keeps the garbage collector from doubling a node's heap, and keeps that heap in huge pages.
 //
 // Most of that heap is indexes and backlogs, which have no pointers to follow,
 // so collecting often is cheap.
