@@ -5,94 +5,53 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
-	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
-// lack is a row whose newest value the receiver does not have.
-type lack struct {
-	ref priority.Ref
-	// floor: the receiver holds this row's changes up to this version.
-	floor row.Version
-	// held is the version that the receiver is believed to hold, or zero.
-	// Invariant: the row did not change above held and at or below floor.
-	held row.Version
-	// base is the value at version held, if it was kept.
-	base base
-	// bytes is about what the row costs to send.
-	bytes uint32
-	// counted is where the backlog counts the row's floor.
-	counted     frontier.Counter
-	heldDeleted bool
-}
-
-// backlog is the rows that a receiver lacks. It alone decides how far the
-// frontier may go, so no fault in the order of sending can break a promise.
+// backlog is the rows that a receiver lacks: the entries of a roll that have its bit. It alone
+// decides how far the frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	finder
-	lacks paged.Array[lack] // by ticket
-	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
-	importances paged.Array[float32]
-	tickets     tickets
-	floors      frontier.Floors
-	rows        int
-	bytes       int64
+	roll   *roll
+	bit    feedSet
+	floors frontier.Floors
+	rows   int
+	bytes  int64
 }
 
-func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
+func (b *backlog) at(ticket priority.Ticket) *lack { return b.roll.at(ticket) }
+
+// find returns priority.NoTicket for a row that is not waiting.
+func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
+	for ticket, entry := range b.roll.chain(b.roll.first(ref)) {
+		if entry.feeds&b.bit != 0 {
+			return ticket, true
+		}
+	}
+	return priority.NoTicket, false
+}
+
+func (b *backlog) has(ticket priority.Ticket) bool {
+	return b.roll.tickets.isTaken(ticket) && b.at(ticket).feeds&b.bit != 0
+}
 
 // from yields the entries from a ticket on. The loop's body may change the backlog.
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 	return func(yield func(priority.Ticket, lack) bool) {
-		for ticket := first; ticket < b.tickets.end(); ticket++ {
-			if b.tickets.isTaken(ticket) && !yield(ticket, *b.at(ticket)) {
+		for ticket := first; ticket < b.roll.tickets.end(); ticket++ {
+			if b.has(ticket) && !yield(ticket, *b.at(ticket)) {
 				return
 			}
 		}
 	}
 }
 
-func (b *backlog) add(entry lack) priority.Ticket {
-	ticket := b.tickets.take()
-	entry.counted = b.floors.Add(entry.floor)
-	*b.at(ticket) = entry
-	b.list(entry.ref, ticket)
+func (b *backlog) count(entry *lack) {
+	b.floors.Add(entry.floor)
 	b.rows++
 	b.bytes += int64(entry.bytes)
-	return ticket
 }
 
-func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
-	entry := b.at(ticket)
-	b.bytes += int64(bytes) - int64(entry.bytes)
-	entry.bytes = uint32(bytes)
-}
-
-func (b *backlog) remove(ticket priority.Ticket) {
-	entry := b.at(ticket)
-	b.unlist(entry.ref)
-	b.floors.Remove(entry.counted)
-	if b.importances.Get(uint32(ticket)) != 0 {
-		*b.importances.At(uint32(ticket)) = 0
-	}
+func (b *backlog) discount(entry *lack) {
+	b.floors.Remove(entry.floor)
 	b.rows--
 	b.bytes -= int64(entry.bytes)
-	b.tickets.release(ticket)
-}
-
-// trim frees the memory of tickets from end on.
-func (b *backlog) trim(end priority.Ticket) {
-	b.lacks.Trim(uint32(end))
-	b.importances.Trim(uint32(end))
-}
-
-// close empties the backlog, and gives up its column.
-func (b *backlog) close() {
-	if b.roll != nil {
-		for _, entry := range b.from(0) {
-			b.unlist(entry.ref)
-		}
-		b.roll.joined[b.column] = false
-	}
-	*b = backlog{}
 }

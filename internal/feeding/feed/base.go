@@ -9,8 +9,7 @@ import (
 // the next value can be coded against. Zero is none.
 type base uint32
 
-// bases keeps a partition's bases. Receivers that fell behind on the same
-// change share one. A base is only a cache: without it the row goes raw.
+// bases keeps a partition's bases. A base is only a cache: without it the row goes raw.
 type bases struct {
 	account *account
 	tables  []*tableBases // by number
@@ -19,20 +18,19 @@ type bases struct {
 
 // tableBases hands out the lowest record that is free, so that the slab can shrink after a cut.
 type tableBases struct {
-	// A record is a count of its users, then the value.
 	*store.Slab
 	numbers tickets
 	// recent is above every number that was taken since the last shrink.
 	recent uint32
 }
 
-// keep copies a value, if memory allows. The caller must retain the result.
+// keep copies a value, if memory allows.
 func (b *bases) keep(table uint32, value []byte) base {
 	for int(table) >= len(b.tables) {
 		b.tables = append(b.tables, nil)
 	}
 	if b.tables[table] == nil {
-		b.tables[table] = &tableBases{Slab: store.NewSlab(len(value) + 1)}
+		b.tables[table] = &tableBases{Slab: store.NewSlab(len(value))}
 	}
 	t := b.tables[table]
 	ticket := t.numbers.take()
@@ -44,9 +42,7 @@ func (b *bases) keep(table uint32, value []byte) base {
 		}
 		b.account.charge(int64(len(t.At(t.Allocate()))))
 	}
-	record := t.At(number)
-	record[0] = 0
-	b.bytes += int64(copy(record[1:], value))
+	b.bytes += int64(copy(t.At(number), value))
 	t.recent = max(t.recent, number+1)
 	return base(number + 1)
 }
@@ -55,13 +51,12 @@ func (b *bases) value(table uint32, name base) []byte {
 	if name == 0 {
 		return nil
 	}
-	return b.tables[table].At(uint32(name - 1))[1:]
+	return b.tables[table].At(uint32(name - 1))
 }
 
-// prefetch prepares for a release, or for a look at the whole value.
-func (b *bases) prefetch(table uint32, name base, whole bool) {
+func (b *bases) prefetch(table uint32, name base) {
 	if name != 0 {
-		b.tables[table].Prefetch(uint32(name-1), whole)
+		b.tables[table].Prefetch(uint32(name-1), true)
 	}
 }
 
@@ -78,24 +73,10 @@ func (b *bases) prefetchRoom(table uint32, count int) {
 	}
 }
 
-// retain adds a user, and reports whether there was room for one.
-func (b *bases) retain(table uint32, name base) bool {
-	users := &b.tables[table].At(uint32(name - 1))[0]
-	if *users == 255 {
-		return false
-	}
-	*users++
-	return true
-}
-
 func (b *bases) release(table uint32, name base) {
-	if name == 0 {
-		return
-	}
-	record := b.tables[table].At(uint32(name - 1))
-	if record[0]--; record[0] == 0 {
+	if name != 0 {
+		b.bytes -= int64(len(b.value(table, name)))
 		b.tables[table].numbers.release(priority.Ticket(name - 1))
-		b.bytes -= int64(len(record) - 1)
 	}
 }
 

@@ -37,9 +37,9 @@ func (f *Feed) born(floor row.Version) time.Duration {
 
 // requeue ends a standby, and gives deadlines to the waiting rows that are older than all of our marks.
 func (f *Feed) requeue(now time.Duration) {
-	all := f.standby
+	all := f.onStandby()
 	undated := func(floor row.Version) bool { return all || f.partition.Timeline.AsOf(floor) == frontier.Never }
-	f.standby = false
+	f.backlog.roll.standby &^= f.backlog.bit
 	if !undated(f.Frontier()) {
 		return
 	}
@@ -55,8 +55,6 @@ func (f *Feed) requeue(now time.Duration) {
 func (f *Feed) reschedule(now time.Duration, ticket priority.Ticket) {
 	p, entry := f.partition, f.backlog.at(ticket)
 	current := p.row(entry.ref)
-	arrival := Arrival{Born: f.born(entry.floor), Importance: f.backlog.importances.Get(uint32(ticket))}
-	item := f.measure(&change{Arrival: arrival, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}, entry.base)
-	item.New = entry.heldDeleted
-	f.schedule(now, ticket, item)
+	arrival := Arrival{Born: f.born(entry.floor), Importance: f.backlog.roll.importances.Get(uint32(ticket))}
+	f.schedule(now, ticket, p.measure(&change{Arrival: arrival, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}, entry))
 }

@@ -30,9 +30,6 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	p.Changed += max(table.Bytes(), 1) // so that a checkpoint frees the disk too
 	if table.Dropped = version; table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)
-		if int(table.Number) < len(p.roll.tables) {
-			p.roll.tables[table.Number] = nil
-		}
 	}
 }
 

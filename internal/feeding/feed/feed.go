@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
 // Feed is a partition's belief about one receiver: that it holds what the
@@ -20,13 +18,8 @@ type Feed struct {
 	partition *Partition
 	backlog   backlog
 	spill     spill
-	// reserved is how many tickets the feed is charged for.
-	reserved priority.Ticket
-	queue    priority.Queue
-	policy   priority.Policy
-	// standby: the queue is empty, and is filled from the backlog when a session opens.
-	// That spares the origin's followers the cost of ordering rows that they will not send.
-	standby bool
+	queue     priority.Queue
+	policy    priority.Policy
 	// layers is the dense layers in the backlog, oldest first.
 	layers []priority.Ticket
 	delta  bool
@@ -48,27 +41,39 @@ type Options struct {
 	// Delta codes rows against the receiver's values, and compresses those that have none.
 	Delta bool
 	// Noted keeps a list of deliveries, for the feed's twins on other origin nodes.
-	// Such feeds are few and long-lived, so they share a roll.
 	Noted bool
 }
 
 // NewFeed returns a feed whose receiver is believed to lack nothing.
 func (p *Partition) NewFeed(options Options) *Feed {
 	feed := &Feed{partition: p, policy: options.Policy, delta: options.Delta, noted: options.Noted}
-	if options.Noted {
-		if column, ok := p.roll.join(); ok {
-			feed.backlog.finder = finder{roll: &p.roll, column: column}
-		}
-	}
+	p.rollFor(options.Delta).join(feed)
 	feed.StandBy()
 	p.feeds = append(p.feeds, feed)
 	return feed
 }
 
+// rollFor returns a roll with room for a feed. Those without bases, such as a relay's to its
+// hosts, get one each: a receiver that is far behind would spread the others' tickets thinly.
+func (p *Partition) rollFor(delta bool) *roll {
+	if i := slices.IndexFunc(p.rolls, func(r *roll) bool { return delta && r.bases != nil && ^r.members != 0 }); i >= 0 {
+		return p.rolls[i]
+	}
+	r := &roll{}
+	if delta {
+		r.bases = &p.bases
+	}
+	p.rolls = append(p.rolls, r)
+	return r
+}
+
+func (f *Feed) onStandby() bool { return f.backlog.roll.standby&f.backlog.bit != 0 }
+
 // StandBy forgets the order of the backlog, and what the receiver reads. There must be no session.
 func (f *Feed) StandBy() {
-	if !f.standby {
-		f.standby, f.queue = true, f.partition.planner.NewQueue(f.policy)
+	if !f.onStandby() {
+		f.backlog.roll.standby |= f.backlog.bit
+		f.queue = f.partition.planner.NewQueue(f.policy)
 	}
 }
 
@@ -76,28 +81,22 @@ func (f *Feed) StandBy() {
 // receiver that until now was fed by the other's.
 func (f *Feed) Imitate(other *Feed) {
 	for _, entry := range other.backlog.from(0) {
+		if other.backlog.roll != f.backlog.roll {
+			entry.base = 0
+		}
 		if f.admits(entry.ref, entry.floor) {
-			f.adopt(entry)
+			f.add(entry)
 		}
 	}
 }
 
-// adopt adds an entry that was made elsewhere, and shares its base. The feed must be on standby.
-func (f *Feed) adopt(entry lack) {
-	if entry.base != 0 && !f.partition.bases.retain(entry.ref.Table, entry.base) {
-		entry.base = 0
-	}
-	f.add(entry)
-}
-
 // Close stops the feed and frees its bases.
 func (f *Feed) Close() {
-	for _, entry := range f.backlog.from(0) {
-		f.partition.bases.release(entry.ref.Table, entry.base)
-	}
-	f.backlog.close()
+	p := f.partition
+	f.backlog.roll.leave(f)
 	f.spill, f.sender = spill{}, nil
-	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
+	p.feeds = slices.DeleteFunc(p.feeds, func(other *Feed) bool { return other == f })
+	p.rolls = slices.DeleteFunc(p.rolls, func(r *roll) bool { return r.members == 0 })
 }
 
 // Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
@@ -119,115 +118,6 @@ func (f *Feed) Frontier() row.Version {
 	return f.backlog.floors.Lowest(min(f.partition.Rows.Frontier, f.spill.lowest()))
 }
 
-// change is one write, on its way past all of a partition's feeds.
-type change struct {
-	Arrival
-	table    row.Table
-	ref      priority.Ref
-	old, new row.Row
-	// base is old's value, once a feed has asked for it.
-	base base
-	// measured is the last item worked out. Feeds with the same base share it.
-	measured     priority.Item
-	measuredBase base
-}
-
-func (f *Feed) record(c *change) {
-	ahead, isAhead := f.ahead[c.ref]
-	if isAhead && ahead <= c.new.Version {
-		delete(f.ahead, c.ref)
-	}
-	if f == c.From || ahead >= c.new.Version {
-		f.forget(c.ref)
-		return
-	}
-	ticket, waiting := f.backlog.find(c.ref)
-	if !waiting {
-		if f.spill.has(c.ref) {
-			return
-		}
-		if !f.admits(c.ref, f.partition.Rows.Frontier) {
-			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
-			return
-		}
-		entry := lack{
-			ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
-			bytes: uint32(rawBytes(c.new)),
-		}
-		if isAhead {
-			entry.held = ahead
-		} else {
-			entry.base = f.shareBase(c)
-		}
-		ticket = f.add(entry)
-	}
-	if c.Importance > 0 {
-		*f.backlog.importances.At(uint32(ticket)) += c.Importance
-	}
-	if f.standby {
-		return
-	}
-	entry := f.backlog.at(ticket)
-	item := f.measure(c, entry.base)
-	item.New = entry.heldDeleted
-	f.schedule(c.Now, ticket, item)
-}
-
-func (f *Feed) shareBase(c *change) base {
-	if !f.delta || c.old.Deleted() || c.table.Dense() {
-		return 0
-	}
-	bases := &f.partition.bases
-	if c.base == 0 {
-		c.base = bases.keep(c.ref.Table, c.old.Value)
-	}
-	if c.base == 0 || !bases.retain(c.ref.Table, c.base) {
-		return 0
-	}
-	return c.base
-}
-
-func (f *Feed) measure(c *change, from base) priority.Item {
-	if c.measured.Bytes > 0 && c.measuredBase == from {
-		return c.measured
-	}
-	item := priority.Item{Ref: c.ref, Born: c.Born, Importance: c.Importance, HasBase: from != 0}
-	if from != 0 {
-		item.Distance, item.Bytes = coding.Measure(c.table, f.partition.bases.value(c.ref.Table, from), c.new.Value)
-	} else {
-		item.Bytes = rawBytes(c.new)
-		if !c.table.Dense() {
-			item.Distance, _ = coding.Measure(c.table, c.old.Value, c.new.Value)
-		}
-	}
-	if c.new.Deleted() {
-		item.Distance = 0 // it would dwarf every step; a delete goes early because it is cheap
-	}
-	c.measured, c.measuredBase = item, from
-	return item
-}
-
-const keyAndVersionBytes = 10
-
-// rawBytes is about what a row costs with no base.
-func rawBytes(r row.Row) int { return keyAndVersionBytes + len(r.Value) }
-
-func (f *Feed) add(entry lack) priority.Ticket {
-	ticket := f.backlog.add(entry)
-	f.reserve(ticket)
-	if f.partition.table(entry.ref).ID().Dense() {
-		f.layers = append(f.layers, ticket)
-	}
-	return ticket
-}
-
-func (f *Feed) schedule(now time.Duration, ticket priority.Ticket, item priority.Item) {
-	f.backlog.setBytes(ticket, item.Bytes)
-	if !f.standby && !f.partition.table(item.Ref).ID().Dense() {
-		f.queue.Put(now, ticket, item)
-	}
-}
-
 // forget believes that the receiver has a row's newest value.
 func (f *Feed) forget(ref priority.Ref) {
 	ticket, waiting := f.backlog.find(ref)
@@ -239,17 +129,10 @@ func (f *Feed) forget(ref priority.Ref) {
 	}
 	if f.partition.table(ref).ID().Dense() {
 		f.layers = slices.DeleteFunc(f.layers, func(other priority.Ticket) bool { return other == ticket })
-	} else if !f.standby {
+	} else if !f.onStandby() {
 		f.queue.Remove(ticket)
 	}
-	f.partition.bases.release(ref.Table, f.backlog.at(ticket).base)
-	f.backlog.remove(ticket)
-	// Some room is kept, so that a short backlog that comes and goes allocates nothing.
-	const spare = 4 * paged.PageSize
-	if end := f.backlog.tickets.end(); ticket >= max(end, spare) {
-		f.backlog.trim(end + spare)
-		f.queue.Trim(end + spare)
-	}
+	f.backlog.roll.remove(ticket, f)
 }
 
 // believe replaces the belief about a row: the receiver holds version held,

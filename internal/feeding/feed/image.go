@@ -16,7 +16,7 @@ import (
 //
 //	entry: | 8 bytes each: table, key, floor, held | 1 byte: what is held | the base, if that says so |
 const (
-	heldValue = iota // with no base, or with that of an earlier feed
+	heldValue = iota // with no base, or with that of another feed's entry
 	heldBase
 	heldTombstone
 
@@ -31,7 +31,7 @@ func (f *Feed) SaveBacklog(saved []byte, from int) (_ []byte, next int) {
 	const ahead = prefetch.Batch / 2
 	p, limit, next := f.partition, len(saved)+savedBytes, from
 	for ticket, entry := range f.backlog.from(priority.Ticket(from)) {
-		if later := ticket + ahead; later < f.backlog.tickets.end() && f.backlog.tickets.isTaken(later) {
+		if later := ticket + ahead; f.backlog.has(later) {
 			f.prefetchForSaving(f.backlog.at(later))
 		}
 		for _, word := range [...]uint64{uint64(p.table(entry.ref).ID()), uint64(p.row(entry.ref).Key), uint64(entry.floor), uint64(entry.held)} {
@@ -40,7 +40,7 @@ func (f *Feed) SaveBacklog(saved []byte, from int) (_ []byte, next int) {
 		switch {
 		case entry.heldDeleted:
 			saved = append(saved, heldTombstone)
-		case entry.base == 0 || f.earlierBase(entry.ref, entry.held) != 0:
+		case entry.base == 0 || !f.backlog.leads(&entry):
 			saved = append(saved, heldValue)
 		default:
 			saved = append(append(saved, heldBase), p.bases.value(entry.ref.Table, entry.base)...)
@@ -52,7 +52,7 @@ func (f *Feed) SaveBacklog(saved []byte, from int) (_ []byte, next int) {
 	return saved, next
 }
 
-// LoadBacklog takes back what one SaveBacklog gave. Load feeds in the order in which they were made.
+// LoadBacklog takes back what one SaveBacklog gave.
 func (f *Feed) LoadBacklog(saved []byte) error {
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(saved[8*i:]) }
 	for len(saved) > 0 {
@@ -82,27 +82,17 @@ func (f *Feed) loadEntry(table *rowset.Table, key row.Key, entry lack, base []by
 	if _, twice := f.backlog.find(entry.ref); !present || twice || table.Row(slot).Version <= max(entry.floor, entry.held) || !f.admits(entry.ref, entry.floor) {
 		return
 	}
-	if f.delta {
-		entry.base = f.earlierBase(entry.ref, entry.held)
-	}
-	if f.delta && entry.base == 0 && len(base) > 0 {
-		entry.base = f.partition.bases.keep(table.Number, base)
-	}
 	entry.bytes = uint32(rawBytes(table.Row(slot)))
-	f.adopt(entry)
+	r := f.backlog.roll
+	for _, other := range r.chain(r.first(entry.ref)) {
+		if other.same(&entry) {
+			entry.base = other.base
+		}
+	}
+	if added := r.at(f.add(entry)); f.delta && added.base == 0 && len(base) > 0 {
+		added.base = f.partition.bases.keep(table.Number, base)
+	}
 }
 
-// earlierBase returns the base that an earlier feed keeps for that version of a row, if any.
-func (f *Feed) earlierBase(ref priority.Ref, held row.Version) base {
-	for _, other := range f.partition.feeds {
-		if other == f {
-			break
-		}
-		if ticket, waiting := other.backlog.find(ref); waiting {
-			if entry := other.backlog.at(ticket); entry.held == held && entry.base != 0 {
-				return entry.base
-			}
-		}
-	}
-	return 0
-}
+// leads reports whether this is the one of an entry's backlogs that saves its base.
+func (b *backlog) leads(entry *lack) bool { return entry.feeds&(b.bit-1) == 0 }

@@ -25,12 +25,11 @@ const (
 	// ticketsInWord is how many entries a feed is charged for at a time.
 	ticketsInWord = 64
 
-	// rowBytes is what a waiting row takes in one feed. A follower is charged
-	// for a place in a queue too, since it may come to lead.
-	rowBytes                    = int64(unsafe.Sizeof(lack{})) + importanceBytes + queueBytes
-	importanceBytes, queueBytes = 4, 48
-	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
-	mapBytes = 28
+	// entryBytes is what an entry takes in a roll, with its importance, and its part of a ticketMap and of the one that it replaced.
+	entryBytes = int64(unsafe.Sizeof(lack{})) + 4 + 28
+	// queueBytes is what it takes in each of the roll's queues, whether or not it waits there.
+	// A follower is charged for that too, since it may come to lead.
+	queueBytes = 48
 	// goMapBytes is about what a floor, or a row that the receiver is ahead in, takes.
 	goMapBytes = 64
 )
@@ -65,22 +64,19 @@ func (a *account) set(used, rows int64) {
 	a.rows = rows
 }
 
-// entryBytes is the most that a waiting row takes, with the collector's tenth.
-func (f *Feed) entryBytes() int64 {
-	if f.backlog.roll != nil {
-		return rowBytes * 11 / 10
-	}
-	return (rowBytes + mapBytes) * 11 / 10
-}
+// ticketBytes is the most that a ticket takes in a roll of so many feeds, with the collector's tenth.
+func ticketBytes(feeds int) int64 { return (entryBytes + int64(feeds)*queueBytes) * 11 / 10 }
+
+func (r *roll) charged() int64 { return int64(r.reserved) * ticketBytes(len(r.feeds)) }
 
 // admits reports whether the backlog may take one more row. A receiver that keeps
 // up may use all the memory there is. Dense layers are few, and always fit.
 func (f *Feed) admits(ref priority.Ref, floor row.Version) bool {
-	p := f.partition
+	p, r := f.partition, f.backlog.roll
 	if f.hasRoom(f.backlog.rows+1) || p.table(ref).ID().Dense() {
 		return true
 	}
-	return min(floor, f.Frontier()) > p.overdue && (f.backlog.rows < int(f.reserved) || f.hasRoom(ticketsInWord))
+	return min(floor, f.Frontier()) > p.overdue && (r.count < int(r.reserved) || f.hasRoom(ticketsInWord*len(r.feeds)))
 }
 
 // hasRoom reports whether so many entries are no more than the partition's part of what is
@@ -88,15 +84,15 @@ func (f *Feed) admits(ref priority.Ref, floor row.Version) bool {
 // Switches share a buffer among ports this way (Choudhury and Hahne's dynamic thresholds).
 func (f *Feed) hasRoom(entries int) bool {
 	a := &f.partition.account
-	return int64(entries)*f.entryBytes()*a.memory.partitions.Load() <= a.free()
+	return int64(entries)*ticketBytes(1)*a.memory.partitions.Load() <= a.free()
 }
 
 // reserve charges for the room that a ticket needs.
-func (f *Feed) reserve(ticket priority.Ticket) {
-	if ticket >= f.reserved {
-		end := f.backlog.tickets.end()
-		f.partition.account.charge(int64(end-f.reserved) * f.entryBytes())
-		f.reserved = end
+func (p *Partition) reserve(r *roll, ticket priority.Ticket) {
+	if ticket >= r.reserved {
+		before := r.charged()
+		r.reserved = r.tickets.end()
+		p.account.charge(r.charged() - before)
 	}
 }
 
@@ -110,30 +106,21 @@ func (p *Partition) shed() {
 		return
 	}
 	allowed /= memory.partitions.Load()
-	for _, f := range p.feeds {
-		allowed -= int64(f.reserved) * f.entryBytes()
+	for _, r := range p.rolls {
+		allowed -= r.charged()
 	}
 	for _, f := range p.feeds {
 		if f.sender != nil || f.backlog.floors.Lowest(p.overdue) == p.overdue {
 			continue
 		}
-		for _, entry := range f.backlog.from(0) {
+		for ticket, entry := range f.backlog.from(0) {
 			if p.bases.bytes <= allowed {
 				return
 			}
-			if entry.base != 0 && entry.floor < p.overdue {
-				p.dropBase(entry.ref, entry.base)
+			if entry.floor < p.overdue {
+				p.bases.release(entry.ref.Table, entry.base)
+				f.backlog.at(ticket).base = 0
 			}
-		}
-	}
-}
-
-// dropBase takes a base from all the feeds that share it.
-func (p *Partition) dropBase(ref priority.Ref, name base) {
-	for _, f := range p.feeds {
-		if ticket, waiting := f.backlog.find(ref); waiting && f.backlog.at(ticket).base == name {
-			f.backlog.at(ticket).base = 0
-			p.bases.release(ref.Table, name)
 		}
 	}
 }
@@ -144,9 +131,12 @@ func (p *Partition) Settle(overdue row.Version) {
 	p.overdue = overdue
 	p.shed()
 	used := p.bases.shrink()
+	for _, r := range p.rolls {
+		r.reserved = r.tickets.end()
+		used += r.charged()
+	}
 	for _, f := range p.feeds {
-		f.reserved = f.backlog.tickets.end()
-		used += int64(f.reserved)*f.entryBytes() + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
+		used += int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
 	}
 	_, _, rows := p.Rows.Size()
 	p.account.set(used, rows)

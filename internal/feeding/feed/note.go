@@ -8,7 +8,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
-	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // Each origin member keeps a feed for each region, but only the leader's sends.
@@ -60,8 +59,7 @@ func (f *Feed) ApplyDeliveries(now time.Duration, deliveries []byte) {
 }
 
 func (f *Feed) applyDeliveries(now time.Duration, table *rowset.Table, keys []row.Key, versions []row.Version) {
-	likely := f.prefetchBeliefs(make([]store.Slot, 0, prefetch.Batch), table, keys)
-	f.prefetchBases(table, likely, false)
+	f.prefetchBeliefs(table, keys)
 	for i, key := range keys {
 		slot, present := table.Find(key)
 		if !present {

@@ -29,7 +29,7 @@ type Partition struct {
 	// overdue is a version from about a target ago; see Settle.
 	overdue row.Version
 	bases   bases
-	roll    roll
+	rolls   []*roll
 	feeds   []*Feed
 }
 
@@ -77,8 +77,8 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 	} else {
 		p.planner.Written(arrival.Now, change.ref)
 	}
-	for _, feed := range p.feeds {
-		feed.record(&change)
+	for _, roll := range p.rolls {
+		p.record(roll, &change)
 	}
 	p.set(table, slot, r)
 }

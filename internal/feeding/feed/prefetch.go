@@ -20,96 +20,117 @@ func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
 	for _, slot := range slots {
 		table.PrefetchRow(slot, true)
 		p.planner.Prefetch(refOf(table, slot))
-		p.roll.prefetch(refOf(table, slot))
 	}
-	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows && feed.backlog.roll == nil {
-			for _, slot := range slots {
-				feed.backlog.prefetch(refOf(table, slot))
+	for _, r := range p.rolls {
+		if r.count > cachedRows {
+			r.prefetchFirsts(table, slots)
+		}
+	}
+	for _, r := range p.rolls {
+		if r.count > cachedRows {
+			r.prefetchWrites(table, slots)
+		}
+	}
+}
+
+func (r *roll) prefetchFirsts(table *rowset.Table, slots []store.Slot) {
+	for _, slot := range slots {
+		r.prefetchFirst(refOf(table, slot))
+	}
+}
+
+func (r *roll) prefetchFirst(ref priority.Ref) {
+	if int(ref.Table) < len(r.firsts) {
+		r.firsts[ref.Table].prefetch(ref.Slot)
+	}
+}
+
+// prefetchChains asks for the entries of some rows, and visits each when it has had time to arrive.
+func (r *roll) prefetchChains(table *rowset.Table, slots []store.Slot, visit func(i int, ticket priority.Ticket, entry *lack)) {
+	tickets := make([]priority.Ticket, 0, prefetch.Batch)
+	for _, slot := range slots {
+		tickets = append(tickets, r.first(refOf(table, slot)))
+	}
+	for more := true; more; {
+		more = false
+		for _, ticket := range tickets {
+			if ticket != priority.NoTicket {
+				r.lacks.Prefetch(uint32(ticket))
+			}
+		}
+		for i, ticket := range tickets {
+			if ticket != priority.NoTicket {
+				entry := r.at(ticket)
+				visit(i, ticket, entry)
+				tickets[i], more = entry.next, true
 			}
 		}
 	}
-	newBases := 0
-	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows {
-			newBases = max(newBases, feed.prefetchWrites(table, slots))
-		}
-	}
-	p.bases.prefetchRoom(table.Number, newBases)
-	for _, feed := range p.feeds {
-		if feed.backlog.rows > cachedRows && !feed.standby {
-			feed.prefetchBases(table, slots, true)
-		}
-	}
 }
 
-// prefetchWrites asks for the entries that writes will change or make, and returns how many they will make.
-func (f *Feed) prefetchWrites(table *rowset.Table, slots []store.Slot) (made int) {
-	for _, slot := range slots {
-		switch ticket, waiting := f.backlog.find(refOf(table, slot)); {
-		case !waiting:
+// prefetchWrites asks for the entries that writes will change or make.
+func (r *roll) prefetchWrites(table *rowset.Table, slots []store.Slot) {
+	var waiting [prefetch.Batch]feedSet
+	r.prefetchChains(table, slots, func(i int, ticket priority.Ticket, entry *lack) {
+		waiting[i] |= entry.feeds
+		if entry.feeds&^r.standby != 0 {
+			r.prefetchPlaces(entry.feeds, ticket)
+			r.bases.prefetch(table.Number, entry.base)
+		}
+	})
+	made := 0
+	for i, slot := range slots {
+		if behind := r.members &^ waiting[i]; behind != 0 {
 			made++
-			f.queue.PrefetchRow(refOf(table, slot))
-		case !f.standby:
-			f.prefetchEntry(ticket)
+			for f := range r.each(behind &^ r.standby) {
+				f.queue.PrefetchRow(refOf(table, slot))
+			}
 		}
 	}
-	for ticket := range f.backlog.tickets.upcoming(made) {
-		f.prefetchEntry(ticket)
+	for ticket := range r.tickets.upcoming(made) {
+		r.lacks.Prefetch(uint32(ticket))
+		r.prefetchPlaces(r.members, ticket)
 	}
-	return made
+	if r.bases != nil {
+		r.bases.prefetchRoom(table.Number, made)
+	}
 }
 
-func (f *Feed) prefetchEntry(ticket priority.Ticket) {
-	f.backlog.lacks.Prefetch(uint32(ticket))
-	if !f.standby {
+func (r *roll) prefetchPlaces(feeds feedSet, ticket priority.Ticket) {
+	for f := range r.each(feeds &^ r.standby) {
 		f.queue.Prefetch(ticket)
 	}
 }
 
-func (f *Feed) prefetchBases(table *rowset.Table, slots []store.Slot, whole bool) {
-	for _, slot := range slots {
-		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
-			f.partition.bases.prefetch(table.Number, f.backlog.at(ticket).base, whole)
-		}
-	}
-}
-
 // prefetchBeliefs prepares for a look at what is believed of at most prefetch.Batch rows.
-// It appends their likely slots.
-func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []row.Key) []store.Slot {
-	slots = table.Guess(slots, keys)
+func (f *Feed) prefetchBeliefs(table *rowset.Table, keys []row.Key) {
+	r, slots := f.backlog.roll, table.Guess(make([]store.Slot, 0, prefetch.Batch), keys)
 	for _, slot := range slots {
 		table.PrefetchRow(slot, false)
-		f.backlog.prefetch(refOf(table, slot))
+		r.prefetchFirst(refOf(table, slot))
 		f.queue.PrefetchRow(refOf(table, slot))
 	}
-	for _, slot := range slots {
-		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
-			f.prefetchEntry(ticket)
-		}
-	}
-	return slots
+	r.prefetchChains(table, slots, func(_ int, ticket priority.Ticket, entry *lack) {
+		r.prefetchPlaces(entry.feeds&f.backlog.bit, ticket)
+	})
 }
 
 // PrefetchReads prepares for the HandleRead of at most prefetch.Batch ranges that begin at these keys.
 func (s *Sender) PrefetchReads(id row.Table, firsts []row.Key) {
 	if table := s.feed.partition.Rows.Existing(id); table != nil {
-		s.feed.prefetchBeliefs(make([]store.Slot, 0, prefetch.Batch), table, firsts)
+		s.feed.prefetchBeliefs(table, firsts)
 	}
 }
 
 func (f *Feed) prefetchForSending(entry lack) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), true)
-	f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
-	f.backlog.prefetch(entry.ref)
+	f.partition.bases.prefetch(entry.ref.Table, entry.base)
+	f.backlog.roll.prefetchFirst(entry.ref)
 }
 
 func (f *Feed) prefetchForSaving(entry *lack) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), false)
-	f.backlog.prefetch(entry.ref)
-	// Most bases are shared, and go with the first feed.
-	if f == f.partition.feeds[0] {
-		f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
+	if f.backlog.leads(entry) {
+		f.partition.bases.prefetch(entry.ref.Table, entry.base)
 	}
 }

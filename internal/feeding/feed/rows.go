@@ -52,7 +52,7 @@ func (f *Feed) choose(now time.Duration, pace Pace, chosen []lack) []lack {
 			if ticket, more = f.queue.Pop(now, pace.BytesPerSecond); !more {
 				break
 			}
-			f.backlog.lacks.Prefetch(uint32(ticket))
+			f.backlog.roll.lacks.Prefetch(uint32(ticket))
 			tickets = append(tickets, ticket)
 		}
 		for _, ticket := range tickets {

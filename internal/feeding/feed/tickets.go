@@ -23,7 +23,9 @@ type tickets struct {
 // end is above every ticket that is taken.
 func (t *tickets) end() priority.Ticket { return priority.Ticket(64 * len(t.taken)) }
 
-func (t *tickets) isTaken(ticket priority.Ticket) bool { return t.taken[ticket/64]>>(ticket%64)&1 == 1 }
+func (t *tickets) isTaken(ticket priority.Ticket) bool {
+	return ticket < t.end() && t.taken[ticket/64]>>(ticket%64)&1 == 1
+}
 
 func (t *tickets) take() priority.Ticket {
 	for t.firstRoomy < len(t.full) && ^t.full[t.firstRoomy] == 0 {
@@ -116,20 +118,25 @@ func (m *ticketMap) prefetch(slot uint32) {
 	}
 }
 
-func (m *ticketMap) find(slot uint32) (priority.Ticket, bool) {
+// find returns priority.NoTicket for a slot that has none.
+func (m *ticketMap) find(slot uint32) priority.Ticket {
 	if m.count > 0 {
 		if found := m.cells[m.seek(slot+1)]; found.successor != 0 {
-			return found.ticket, true
+			return found.ticket
 		}
 	}
-	return priority.NoTicket, false
+	return priority.NoTicket
 }
 
-func (m *ticketMap) add(slot uint32, ticket priority.Ticket) {
-	if m.count++; 4*m.count > 3*len(m.cells) {
-		m.rebuild(2*m.count + min(m.count, spareCells))
+func (m *ticketMap) set(slot uint32, ticket priority.Ticket) {
+	if count := m.count + 1; 4*count > 3*len(m.cells) {
+		m.rebuild(2*count + min(count, spareCells))
 	}
-	m.cells[m.seek(slot+1)] = cell{slot + 1, ticket}
+	at := &m.cells[m.seek(slot+1)]
+	if at.successor == 0 {
+		m.count++
+	}
+	*at = cell{slot + 1, ticket}
 }
 
 // remove closes the gap with any later cell whose probe passed over it.

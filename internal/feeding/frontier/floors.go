@@ -14,40 +14,39 @@ import (
 // each publish, not for each row. The zero value is empty.
 type Floors struct {
 	// counters has exactly the versions in lowest. A count may be zero.
-	counters map[row.Version]Counter
+	counters map[row.Version]counter
 	lowest   floorHeap
 	counts   []uint32 // by counter
-	unused   []Counter
+	unused   []counter
 	// last spares the rows of one publish a look in the map. It is good while its count is not zero.
 	last floor
 }
 
-// Counter names the count of rows at one floor.
-type Counter uint32
+// counter names the count of rows at one floor.
+type counter uint32
 
 type floor struct {
 	version row.Version
-	counter Counter
+	counter counter
 }
 
 // Add counts one more row at a floor.
-func (f *Floors) Add(version row.Version) Counter {
+func (f *Floors) Add(version row.Version) {
 	if len(f.lowest) == 0 || f.last.version != version || f.counts[f.last.counter] == 0 {
 		f.last = floor{version, f.counterOf(version)}
 	}
 	f.counts[f.last.counter]++
-	return f.last.counter
 }
 
-func (f *Floors) counterOf(version row.Version) Counter {
+func (f *Floors) counterOf(version row.Version) counter {
 	if counter, known := f.counters[version]; known {
 		return counter
 	}
 	if f.counters == nil {
-		f.counters = map[row.Version]Counter{}
+		f.counters = map[row.Version]counter{}
 	}
 	if len(f.unused) == 0 {
-		f.unused, f.counts = append(f.unused, Counter(len(f.counts))), append(f.counts, 0)
+		f.unused, f.counts = append(f.unused, counter(len(f.counts))), append(f.counts, 0)
 	}
 	counter := f.unused[len(f.unused)-1]
 	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], counter
@@ -55,9 +54,10 @@ func (f *Floors) counterOf(version row.Version) Counter {
 	return counter
 }
 
-// Remove undoes the Add that returned a counter.
-func (f *Floors) Remove(counter Counter) {
-	if f.counts[counter]--; f.counts[counter] > 0 {
+// Remove undoes an Add.
+func (f *Floors) Remove(version row.Version) {
+	count := &f.counts[f.counters[version]]
+	if *count--; *count > 0 {
 		return
 	}
 	for len(f.lowest) > 0 && f.counts[f.lowest[0].counter] == 0 {

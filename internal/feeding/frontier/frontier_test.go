@@ -53,19 +53,19 @@ func TestTimelineStaysSmallAndPreciseThroughAWeek(t *testing.T) {
 func TestFloorsFindTheLowest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var floors Floors
-		model, counters := []row.Version{100}, []Counter{0}
+		model := []row.Version{100}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				model = append(model, row.Version(rapid.IntRange(0, 8).Draw(t, "floor")))
-				counters = append(counters, floors.Add(model[len(model)-1]))
+				floors.Add(model[len(model)-1])
 			},
 			"remove": func(t *rapid.T) {
 				if len(model) == 1 {
 					t.Skip()
 				}
 				i := rapid.IntRange(1, len(model)-1).Draw(t, "which")
-				floors.Remove(counters[i])
-				model, counters = slices.Delete(model, i, i+1), slices.Delete(counters, i, i+1)
+				floors.Remove(model[i])
+				model = slices.Delete(model, i, i+1)
 			},
 			"": func(t *rapid.T) {
 				if got := floors.Lowest(100); got != slices.Min(model) {
