@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [Restarting every node in turn](restarting-in-turn.md)
+- [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 - [The status page runs beside the cluster](the-status-page.md)
 - [Alerts that a region can raise alone](alerts.md)
@@ -28,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Freshness for each byte**
 
 - [Counting wire bytes](counting-wire-bytes.md)
+- [A site's senders are counted by their peers](counting-the-senders.md)
 - [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
 - [Which row goes next](priority-index.md)
@@ -71,4 +73,5 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [Bugs in the feed protocol, and what found them](bugs-in-the-feed.md)
 - [Bugs found by reviewing the origin](bugs-in-the-origin.md)
+- [Bugs in the operator's tools](bugs-in-the-tools.md)
 - [Bugs found by the lab](bugs-found-by-the-lab.md)

@@ -39,3 +39,14 @@ No promise broke: hosts refused, as they should. But they need not have.
 - In a mesh, a preferred relay that was cut from the origin went round by another region, which was being fed by its own sibling. That made the sibling
   stand down, the loop came apart, the sibling took over, and so on every 1.4 s: just under the 1.5 s that the other region waits before it turns to the origin.
   A relay that does not hear the origin now leaves the importing to a sibling that does.
+
+## A relay that was added took budget that the others had not given up
+
+*Found by* adding one, with the restarts in the wrong order. It is the only breach of promise 3 that we have seen, and has [its own entry](counting-the-senders.md).
+
+## Spilled rows were late by as long as they took to send
+
+*Found by* reading. The queue starts on its oldest rows as late as is safe, and worked that out from the rows that it held. Spilled rows are not among them.
+So it filled the link with hot rows until the deadline, and only then met the rest. With a target of 60 s and a burst that needs 40 s of the link, the frontier grew
+59 s old with memory to spare, and 61, 84 and 97 s old with 5, 55 and 91% as many rows spilled as the burst had. The last is past the usual bound. The feed now tells the queue how many bytes are
+spilled, and since when (752ad1c). All four cases take 58 or 59 s (`TestSpilledRowsMeetTheTarget`).
