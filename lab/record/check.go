@@ -65,7 +65,7 @@ func (r *Record) Check(a Answer) (Verdict, bool) {
 	if earlier, backward := h.sight(a, time.Duration(r.horizon.Load())); backward {
 		q.verdict.breach(tally.Forward, "version %d, after the host had served version %d", a.Version, earlier)
 	}
-	if !h.inFlight[h.at] || a.Version <= h.last().version {
+	if a.Version <= h.last().version || !h.inFlight[h.at] {
 		return r.judge(h, q), true
 	}
 	q.Value = slices.Clone(q.Value)
