@@ -67,6 +67,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Checking a window with a sampler that stalls](budget-windows.md)
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
+- [A slice that keeps time](a-slice-that-keeps-time.md)
 - [Entries share appends](sharing-appends.md)
 
 **Bugs**
