@@ -34,8 +34,8 @@ Memory grew because a row kept three sightings for each of eight hosts for good,
 | resident memory at the start; at the end | 11.1; 12.0 GB | 9.3; 9.4 GB |
 | cores, between scans | 2.0 | 1.5 to 1.7 |
 
-A sixteenth of the rows at speed 16 played all 108 minutes. Its live heap rose from 0.52 GB to 0.61 in the first 30, while histories filled, and then to 0.65, about as
-much as the tally's histograms grow, which does not depend on the rows. It ended with 0.77 GB resident and was at most 0.13 s late. So we expect 10 to 11 GB at true size.
+A sixteenth of the rows at speed 16 played all 108 minutes. Its live heap rose from 0.52 GB to 0.61 in the first 30, while histories filled, and then to 0.65. That is
+probably the tally's histograms, which do not depend on the rows. It ended with 0.77 GB resident and was at most 0.13 s late. So we expect 10 to 11 GB at true size.
 
 ## What is left
 
