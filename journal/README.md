@@ -47,6 +47,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Huge pages only once they are full](a-hosts-memory.md)
 - [Overload costs lookups, not the host](a-host-under-overload.md)
 - [A host rests between its chores](chores-beside-lookups.md)
+- [A host's rests made it stale](hosts-that-fell-behind.md)
+- [A host listens to one relay, and level hosts share a feed](one-relay-and-one-block.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
 - [What the origin holds beside its rows](the-origins-memory.md)

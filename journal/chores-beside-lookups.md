@@ -39,7 +39,7 @@ better for the checkpoint, and otherwise no different beyond the noise, while a 
 We did not try a thread of low priority. It would hold locks that lookups need, and on a full machine it would starve.
 
 **What it costs.** While a host answers lookups, its chores get about an eighth of one core at first, however many it has. So that this can never
-make it stale, stints grow for as long as the chores do not run out: to half a core in about a minute. A host that is not answering is not held back.
+make it stale, stints grow for as long as the chores do not run out: to half a core in about a minute. ([That was not enough](hosts-that-fell-behind.md).) A host that is not answering is not held back.
 
 **Comparing under the read lock.** A catch-up begins with a comparison, which only reads, so we let it run beside lookups (25657ff).
 We could not show a gain, and took it out. The machines that we had by then were too noisy to tell 1.5 from 1.55:

@@ -17,4 +17,4 @@ We chose checkpoints only. They are written while rows change, and claim the fro
 A clean stop saves first, so planned restarts lose nothing.
 
 **Hosts listen to both relays.** That doubles their local traffic, and the second copy of a row is dropped after one lookup.
-In return a dead relay needs no detection and no failover on the host.
+In return a dead relay needs no detection and no failover on the host. [They no longer do](one-relay-and-one-block.md).

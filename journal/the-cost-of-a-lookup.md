@@ -37,3 +37,12 @@ So it is worth 5 to 10%, and the collector next to nothing. With TLS, sending a 
 
 **What is left,** in the profile before that change: 45% reading rows, of which more than half is waiting for memory; 22% the kernel; and the rest gRPC and Go.
 A protocol of our own might save a quarter. It would cost every user in another language their client, so we did not build it.
+
+## What TLS costs
+
+A profile with TLS, on one busy core: reading rows 40%, the kernel's writes 16%, and AES 9%. An answer is copied four times before the kernel has it,
+and all copying is 2.5%. It takes about one write, a fifth of a read and three readings of the clock, and there is one switch of threads for some twenty answers.
+So TLS is its cipher, and there is no copy worth removing. That core served 2.15 to 2.79 times Redis's rows.
+
+On two cores that the client could not keep busy, the same code gave 1.27 to 1.40. We put that down to waking threads, as a call passes through three goroutines, but did not profile it.
+Yielding after each write, so that more answers would share the next, gave 1.45, 1.34 and 1.09 in the same rounds. We left it out.

@@ -30,4 +30,4 @@ On one machine the lab and 2,016 hosts needed more than we had to spare, and mos
 A relay codes each row anew for each host. With eight hosts, a tenth of its time went into growing each block from nothing, and more into collecting what that left.
 Making a block in scratch memory and copying it once took a further host from 3.2 to 2.0 µs for each row, for both relays together. The two were run one after the other, on a machine whose speed drifts.
 
-Two larger savings were not tried. Hosts that are level could share one coded block. And a host could take its rows from one relay, and only the frontier from the other, which would halve CPU and bytes.
+Two larger savings [came later](one-relay-and-one-block.md). Hosts that are level could share one coded block. And a host could take its rows from one relay, and only the frontier from the other, which would halve CPU and bytes.
