@@ -40,6 +40,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What losing a neighbour costs the others](losing-a-neighbour.md)
 - [Lending a relay's share](lending-a-relays-share.md)
 - [Going round a slow link](slow-links.md)
+- [What a change of sender costs](a-change-of-sender.md)
 - [Read rates after a failover](read-rates-after-a-failover.md)
 
 **Cost**

@@ -26,9 +26,8 @@ A relay keeps a tenth of its share without any vote. One that has lost both vote
 | 0.3 | 12 of 16 hosts refuse after 12 minutes | none refuses; the worst minute's mean rises by 12 s |
 | 0.25 | all 16 refuse | none refuses during the cut, but **10 do once the relay is back** |
 
-The last is a miss. A relay that takes over has no bases for the other regions and dates their whole backlog at their frontiers. A mesh with no slack
-can afford that once, but not twice. So the scenario, which is written at 0.25, **fails**, and passes with `--budget-scale 0.3`. `uneven-mesh` fails in the same way at its 0.5, where a cut leaves
-a region exactly one link's worth, and passes at 0.7. We eased both once (56a8762), and put them back.
+The last was a miss, and `uneven-mesh` failed in the same way. We eased both once (56a8762), and put them back.
+[A change of sender](a-change-of-sender.md) has the causes, and how they were removed.
 
 **A bug on the way.** A relay that had been cut off, but not restarted, took its partitions back at once, with a copy 30 minutes old.
 The senders believed it, dropped their bases, and sent again what the sibling had. It now draws level with its sibling first, on direct links too.

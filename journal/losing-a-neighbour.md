@@ -29,3 +29,22 @@ fault the figure read +41% and -27%. For a while a limit in seconds replaced it 
 and both scenarios exit non-zero in a mesh. The limit in seconds stays beside it: 0.1 for `storm`, which the first row fails, and 0.15 for `cold-region`.
 
 At d7dc0d1, with TLS, at 128 MB, they gave 0.050 and 0.094 s. `cold-region` has gained nothing: its connections close at once, so its stall was only ever the 1.5 s.
+
+## What the best sender could do
+
+A fluid model of the reference workload. Each second's publish changes 0.2% of the rows, which get 26% of the reads. At 108 bytes a row it takes 0.50 s on four links and 0.66 on three.
+A row that arrives d after it was handed over adds (its read rate) × d²/2 to the mean, so the best order is by true read rate, across all partitions. With a fixed delay for the commit and the hops:
+
+| delay, model s | mean on four links | on three | rise |
+|---|---|---|---|
+| 0 | 0.0005 | 0.0009 | 78% |
+| 0.1 | 0.0028 | 0.0035 | 26% |
+| 0.2 | 0.0077 | 0.0087 | 14% |
+| 0.3 | 0.0151 | 0.0165 | 9% |
+| 0.4 | 0.0252 | 0.0269 | 7% |
+
+The stall comes on top. A quarter of the partitions standing still for 14 model seconds adds 0.005 over a `storm` and 0.016 over a `cold-region`; for 3 seconds, 0.0001 and 0.0004.
+
+So a sender that is at its best on four links, and keeps to the budget's pace, cannot meet the tenth where the usual mean is under about 0.013, and the faster the machines, the more it misses by.
+**Above that, this is no proof.** At 0.025 a perfect order with a stall under 0.4 real seconds would just pass. We have neither: partitions take turns, so a hot row may wait for the
+whole burst, and so short a silence is one lost packet on a long link. Neither was built, for a gain of hundredths of a second on a figure whose noise is ±40%.

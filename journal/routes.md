@@ -64,5 +64,5 @@ was fed by another, even when it was the only feed with bases. A restarted node 
 a partition back without catching up whenever the frontier was standing still. With those mended (ae05a8f), a waiting row cost 94 to 108 bytes
 throughout, where it had cost up to 169, and a third of the lookups were served, not a fifth.
 
-**It still fails.** All regions share one copy's delays, so too few lookups are served. And in the run that we traced, one partition had four times the usual
-backlog when the others were done. It gets an equal share however far behind it is, so its shard refused in every region until the run ended. Giving it more was not tried.
+**It still failed.** All regions share one copy's delays, so too few lookups are served. And in the run that we traced, one partition had four times the usual
+backlog when the others were done. It got an equal share however far behind it was, so its shard refused in every region until the run ended. [It now gets more](a-change-of-sender.md#a-straggler-behind-a-shared-egress).
