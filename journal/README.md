@@ -55,6 +55,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
+- [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 
 **Python**

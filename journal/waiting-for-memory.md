@@ -54,7 +54,7 @@ at this size the sums that find a page cost about what they save.
 
 ## What is left
 
-We no longer expect 8 µs from this design. Storing three durable copies takes about 7, and coding about 2. These were weighed from the profile, and not built:
+We no longer expect 8 µs from this design. Storing three durable copies takes about 7, and coding about 2. These were weighed from the profile, and most were [built later](other-designs-for-a-rows-cpu.md), when the roll was also taken out again:
 
 | | would save | why not |
 |---|---|---|
