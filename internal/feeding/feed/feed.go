@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/paged"
@@ -120,118 +119,6 @@ func (f *Feed) BacklogBelow(version row.Version) int {
 func (f *Feed) Frontier() row.Version {
 	return f.backlog.floors.Lowest(min(f.partition.Rows.Frontier, f.spill.lowest()))
 }
-
-// change is one write, on its way past all of a partition's feeds.
-type change struct {
-	Arrival
-	table    row.Table
-	ref      priority.Ref
-	old, new row.Row
-	// base is old's value, once a feed has asked for it.
-	base base
-	// measured is the last item worked out. Feeds with the same base share it.
-	measured     priority.Item
-	measuredBase base
-}
-
-func (f *Feed) record(c *change) {
-	if f.escorted {
-		return
-	}
-	ahead, isAhead := f.ahead[c.ref]
-	if isAhead && ahead <= c.new.Version {
-		delete(f.ahead, c.ref)
-	}
-	if f == c.From || max(ahead, f.claimed) >= c.new.Version {
-		f.forget(c.ref)
-		return
-	}
-	ticket, waiting := f.backlog.find(c.ref)
-	if !waiting {
-		if f.spill.has(c.ref) {
-			return
-		}
-		if !f.admits(c.ref, f.partition.Rows.Frontier) {
-			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
-			return
-		}
-		ticket = f.add(f.firstLack(c, ahead))
-	}
-	if c.Importance > 0 {
-		*f.backlog.importances.At(uint32(ticket)) += c.Importance
-	}
-	if f.standby {
-		return
-	}
-	entry := f.backlog.at(ticket)
-	item := f.measure(c, entry.base)
-	item.New = entry.heldDeleted
-	if entry.floor > f.partition.Rows.Frontier {
-		item.Born = f.born(entry.floor)
-	}
-	f.schedule(c.Now, ticket, item)
-}
-
-// firstLack is the entry for a change to a row that the receiver did not lack. ahead is from Feed.ahead, or zero.
-func (f *Feed) firstLack(c *change, ahead row.Version) lack {
-	entry := lack{
-		ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
-		bytes: uint32(rawBytes(c.new)),
-	}
-	switch {
-	case ahead != 0:
-		entry.held = ahead
-	case max(entry.floor, entry.held) < f.claimed:
-		entry.floor, entry.held = f.claimed, f.claimed // as in believe
-	default:
-		entry.base = f.shareBase(c)
-	}
-	// A relay's frontier may be a whole target old. Dated from there, every row
-	// would be due as it arrived, and the hot ones could not give way to the cold.
-	if f.policy == priority.Priority {
-		entry.floor = max(entry.floor, entry.held)
-	}
-	return entry
-}
-
-func (f *Feed) shareBase(c *change) base {
-	if !f.delta || c.old.Deleted() || c.table.Dense() {
-		return 0
-	}
-	bases := &f.partition.bases
-	if c.base == 0 {
-		c.base = bases.keep(c.ref.Table, c.old.Value)
-	}
-	if c.base == 0 || !bases.retain(c.ref.Table, c.base) {
-		return 0
-	}
-	return c.base
-}
-
-func (f *Feed) measure(c *change, from base) priority.Item {
-	if c.measured.Bytes > 0 && c.measuredBase == from {
-		return c.measured
-	}
-	item := priority.Item{Ref: c.ref, Born: c.Born, Importance: c.Importance, HasBase: from != 0}
-	if from != 0 {
-		item.Distance, item.Bytes = coding.Measure(c.table, f.partition.bases.value(c.ref.Table, from), c.new.Value)
-	} else {
-		item.Bytes = rawBytes(c.new)
-		if !c.table.Dense() {
-			item.Distance, _ = coding.Measure(c.table, c.old.Value, c.new.Value)
-		}
-	}
-	if c.new.Deleted() {
-		item.Distance = 0 // it would dwarf every step; a delete goes early because it is cheap
-	}
-	c.measured, c.measuredBase = item, from
-	return item
-}
-
-const keyAndVersionBytes = 10
-
-// rawBytes is about what a row costs with no base.
-func rawBytes(r row.Row) int { return keyAndVersionBytes + len(r.Value) }
 
 func (f *Feed) add(entry lack) priority.Ticket {
 	ticket := f.backlog.add(entry)
