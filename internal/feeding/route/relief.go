@@ -23,7 +23,8 @@ func (c *chooser) relief() (site string) {
 	var better time.Duration
 	switch {
 	case c.Age > c.Target*13/12 && c.Stalling: // if it is only late, a move to a full link loses more than it gains
-		better = c.Target
+		// A sound link that is full hovers about the target. So the later we are, the less we ask of one.
+		better = c.Age - c.Target/12
 	case c.backlogged() && c.Diverted == "": // one that has just moved has a backlog wherever it is
 		better = c.Age / 4
 	default:

@@ -18,7 +18,7 @@ func through(plan *Plan) (p partition.ID, standIns []string) {
 }
 
 func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
-	const fresh, backlog, late = time.Second, 9 * time.Minute, 13 * time.Minute
+	const fresh, backlog, full, late = time.Second, 9 * time.Minute, 610 * time.Second, 13 * time.Minute
 	for name, c := range map[string]struct {
 		egress float64
 		// own is the partition's age, which comes from r0. r2 offers it at offered.
@@ -29,6 +29,7 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		"the least loaded link is taken": {0, backlog, fresh, fresh, fresh, "r2"},
 		"every link has a backlog":       {0, backlog, fresh, backlog, backlog, ""},
 		"but this one is late":           {0, late, fresh, late, backlog, "r2"},
+		"and the other only just full":   {0, late, backlog, late, full, "r2"},
 		"the region is catching up":      {0, late, fresh, late, late, ""},
 		"the way into r0 is slow":        {0, backlog, backlog, fresh, fresh, origin},
 		"a shared egress is spared":      {1e9, backlog, backlog, fresh, fresh, ""},
