@@ -22,7 +22,7 @@ We blamed the rows that then cross without bases. So we logged, for every feed a
 | before | 868 s; 4 | 875 s; 4 | not run |
 | with 1 | 635 s; 0 | 869 s; some † | 877 s; 6 † |
 | **with 1 to 3** | 661 s; 0 | 653 s; 0 | 730 s; 0 † |
-| **with all, at the scenario's own size** | void | void | 714 s; 0 |
+| **with all, at the scenario's own size** | 634 s; 0, for both | | 714 s; 0 |
 
 † The lab's trainer fell behind late in that run, which fails it. At 256 MB, `lost-relay` was too much for seven cores from the start.
 
@@ -32,7 +32,7 @@ We blamed the rows that then cross without bases. So we logged, for every feed a
 
 After `chaos`, 22 partitions were within 700 s while two held every shard out until the run ended. Each had a connection to itself, where 3 cannot help, and one region's backlog must
 not take another's share. But a partition that leaves the origin only once is every region's. So that one alone also claims more of the budget, up to eight times.
-At 128 MB all hosts were then ready 6 minutes after the last of 193 faults. The lab's trainer fell 3.7 s behind in that run, which fails it.
+At 128 MB all hosts were then ready 6 minutes after the last of 193 faults. The lab's trainer fell 3.7 s behind in that run, which fails it. On a quiet machine it passed, with 6.7 minutes.
 
 ## "A block does not match the rows held"
 

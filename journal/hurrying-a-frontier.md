@@ -33,4 +33,4 @@ The frontier was ten minutes old only because the sender leaves cold rows until 
 | the same: all hosts are ready after the last fault | 639 s | 290 s |
 | the same: hosts' time spent waiting for a frontier, and past the bound | 18%, 24% | 13%, 21% |
 
-Runs with a second seed were void, since the machine lost half of its CPU. A relay that has just started still takes a whole target to become ready, unless a host is waiting.
+Runs with a second seed were void, since the machine lost half of its CPU. At its own 128 MB, with later changes too, `chaos` left 13% late or refused. A relay that has just started still takes a whole target to become ready, unless a host is waiting.

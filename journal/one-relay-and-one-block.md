@@ -39,7 +39,7 @@ A member that has not been level for 256 messages copies the shared backlog and 
 Our first rule let a member stay while its outbox was short. But a Progress goes only after the outbox, so a host that was always
 one block behind another would have got rows and never a frontier. The simulation did not find that. A test now does.
 
-With all of this, 2,000 seeds of the simulation pass. `tangle` passed before the convoy was added. Its one run since was void, and failed:
-on the crowded machine the lab's trainer was late from the start, and in the end by minutes. No checker of a promise objected.
+With all of this, 2,000 seeds of the simulation pass. Four runs of `tangle` on a crowded machine were void, because the lab's trainer fell behind,
+as it did there with the old code too. It passed once it had that machine nearly to itself, and in a mesh on another.
 
 **Not done:** a host that starts still takes what it lacks from both relays, and alone. Filling one costs the relays 5.6 µs a row, as before.

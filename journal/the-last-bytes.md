@@ -53,4 +53,4 @@ One region, speed 20, minutes 20 to 40, old and new alternately on a quiet machi
 | 256 MB | 22.07, 21.93, 22.15 | 21.83, 21.70, 21.94 | 72.2, 70.9, 72.1 | 71.5, 70.3, 71.4 |
 | 512 MB | 24.20, 23.60, 22.92 | 22.92, 22.02, **23.90** | 76.1, 74.2, 72.7 | 72.7, 70.2, 75.1 |
 
-That is 1% at 256 MB, in each pair. At 512 MB something larger was in the way.
+That is 1% at 256 MB, in each pair. At 512 MB something larger was in the way: probably that [hosts fell behind](hosts-that-fell-behind.md), which was fixed afterwards.
