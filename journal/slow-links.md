@@ -18,6 +18,11 @@ At 128 MB, with the link narrow for 25 or 30 minutes; one run each. Hosts that r
 
 The stalest row in the last case was 838 s old, so the margin is thin. Each region takes its own copy from the origin, and that fills its link.
 
+It was too thin. After [other changes](a-change-of-sender.md) two hosts refused again, while the last two partitions waited for a sender whose frontier was within the target.
+We think that none was, since a sound link that is full hovers about there. Two looser rules both passed on the same seed, one run each. Asking for a frontier a twelfth of a target fresher than one's own
+left a stalest row of 855 s and a mean of 6.8; asking for half of that slack left 826 s and 7.7. We kept the simpler first, which is the one that `lost-relay` and `uneven-mesh` were also run with.
+On a second seed it left 601 s. One run each does not prove the cause, and the margin is still thin.
+
 **Wrong on the way.** A partition that had just moved was still old, so it moved again every 12 s, back to the slow link, which looked fast with nothing on it.
 An origin node from which a relay took nothing looked idle while it was feeding the sibling, and in a mesh with no slack the moves to it doubled the mean.
 And in such a mesh, moving a partition that is merely late loses more in bases than it gains.
