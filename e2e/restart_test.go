@@ -12,7 +12,7 @@ import (
 // The order and the waiting are those that operators are told to keep.
 func TestARollingRestartUnderLoadFailsNoCall(t *testing.T) {
 	plan := smallest()
-	plan.Copies, plan.Budget = 2, 5*tightBudget
+	plan.Copies, plan.Budget = 2, tightBudget // which even a slow machine can outrun
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	c.outrun(trainer)
@@ -23,8 +23,11 @@ func TestARollingRestartUnderLoadFailsNoCall(t *testing.T) {
 	}
 	addRanker()
 
-	for _, node := range slices.Concat(c.Origins, c.Relays["europe"], c.Hosts) {
+	for i, node := range slices.Concat(c.Origins, c.Relays["europe"], c.Hosts) {
 		c.must(node.Stop())
+		if i == 0 { // not before, or the backlog could drain first
+			c.must(c.SetBudget(c.ctx, "europe", 5*tightBudget))
+		}
 		if slices.Contains(c.Hosts, node) {
 			// This one has yet to hear of the host, like a ranker that forgot it during a long restart.
 			c.awaitUnlisted(node)
