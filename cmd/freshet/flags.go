@@ -39,23 +39,21 @@ type originFlags struct {
 	tlsFlags
 }
 
-func (f originFlags) addresses() ([]string, error) {
-	if f.Config == "" {
-		return f.Origin, nil
+// AfterApply leaves the addresses in Origin, whichever flag was given.
+func (f *originFlags) AfterApply() error {
+	if err := f.tlsFlags.AfterApply(); err != nil || f.Config == "" {
+		return err
 	}
 	cluster, err := config.Load(f.Config)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return config.Addresses(cluster.Origin.Nodes), nil
+	f.Origin = config.Addresses(cluster.Origin.Nodes)
+	return nil
 }
 
-func (f originFlags) dialOrigin(ctx context.Context) (*client.Origin, error) {
-	origins, err := f.addresses()
-	if err != nil {
-		return nil, err
-	}
+func (f *originFlags) dialOrigin(ctx context.Context) (*client.Origin, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return client.DialOrigin(ctx, origins, f.dialOption)
+	return client.DialOrigin(ctx, f.Origin, f.dialOption)
 }

@@ -60,11 +60,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {
-	origins, err := c.addresses()
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return client.NewPublisher(ctx, origins, c.Writer, c.dialOption)
+	return client.NewPublisher(ctx, c.Origin, c.Writer, c.dialOption)
 }

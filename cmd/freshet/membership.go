@@ -25,13 +25,9 @@ func (*replaceCommand) Help() string {
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
-	origins, err := c.addresses()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	err = client.Replace(ctx, origins, c.Dead, c.With, func(group int, members []string) {
+	err := client.Replace(ctx, c.Origin, c.Dead, c.With, func(group int, members []string) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(members, ", "))
 	}, c.dialOption)
 	if err == nil {
@@ -55,13 +51,9 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return errors.New("an override can lose acknowledged rows: read `freshet override --help`, then add --accept-data-loss")
 	}
-	origins, err := c.addresses()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	outcomes, err := client.Override(ctx, origins, c.Group, c.dialOption)
+	outcomes, err := client.Override(ctx, c.Origin, c.Group, c.dialOption)
 	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}

@@ -25,13 +25,9 @@ func (*statusCommand) Help() string {
 }
 
 func (c *statusCommand) Run(ctx context.Context, parser *kong.Context) error {
-	origins, err := c.addresses()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := client.Status(ctx, origins, c.dialOption)
+	response, err := client.Status(ctx, c.Origin, c.dialOption)
 	if err != nil {
 		return err
 	}

@@ -12,12 +12,8 @@ import (
 type verifyCommand struct{ originFlags }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	origins, err := c.addresses()
-	if err != nil {
-		return err
-	}
 	fmt.Fprintln(os.Stderr, "Comparing the origin's members, and then every copy with the one that feeds it. The audit goes on if you stop waiting.")
-	response, err := client.Verify(ctx, origins, c.dialOption)
+	response, err := client.Verify(ctx, c.Origin, c.dialOption)
 	if err != nil {
 		return err
 	}

@@ -16,16 +16,12 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
-	origins, err := c.addresses()
-	if err != nil {
-		return err
-	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose a free address with --listen", err)
 	}
 	fmt.Printf("The status page is at http://%s/\n", listener.Addr())
 	return page.New(func(ctx context.Context) (*freshetv1.StatusResponse, error) {
-		return client.Status(ctx, origins, c.dialOption)
+		return client.Status(ctx, c.Origin, c.dialOption)
 	}).Serve(ctx, listener)
 }
