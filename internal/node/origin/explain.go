@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -24,9 +23,9 @@ const answerPatience = 25 * time.Second
 // Explain is part of the TableService.
 func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest) (*freshetv1.ExplainResponse, error) {
 	cluster := o.watcher.Current()
-	table, err := cluster.Table(request.Table)
+	table, err := o.table(request.Table)
 	if err != nil {
-		return nil, invalid(fmt.Errorf("table: %w", err))
+		return nil, invalid(err)
 	}
 	key := table.ID().Key(request.Id)
 	p := partition.Of(key, o.shape.Partitions)

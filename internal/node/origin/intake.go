@@ -13,7 +13,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 const (
@@ -121,28 +120,3 @@ func (o *origin) propose(ctx context.Context, number int, entry []byte, done fun
 	}
 	return err
 }
-
-// asStatus gives an error the code that publish.proto promises for it.
-func asStatus(err error) error {
-	if _, isStatus := status.FromError(err); isStatus {
-		return err
-	}
-	code := codes.Internal
-	switch {
-	case errors.Is(err, group.ErrNotLeader), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		code = codes.Unavailable
-	case errors.Is(err, group.ErrBusy):
-		code = codes.ResourceExhausted
-	case errors.Is(err, ledger.ErrFenced):
-		code = codes.FailedPrecondition
-	case errors.Is(err, ledger.ErrEarly):
-		code = codes.Aborted
-	case errors.Is(err, ledger.ErrLate):
-		code = codes.OutOfRange
-	case errors.Is(err, ledger.ErrReused):
-		code = codes.AlreadyExists
-	}
-	return status.Error(code, err.Error())
-}
-
-func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }

@@ -92,8 +92,8 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 }
 
 func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error) {
-	if int(request.Group) >= o.shape.Groups {
-		return nil, fmt.Errorf("group: there is no group %d: use 0 to %d", request.Group, o.shape.Groups-1)
+	if err := o.checkGroup(request.Group); err != nil {
+		return nil, err
 	}
 	given := request.Stamp
 	stamp := ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
@@ -108,9 +108,9 @@ func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error)
 }
 
 func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
-	table, err := o.watcher.Current().Table(rows.GetTable())
+	table, err := o.table(rows.GetTable())
 	if err != nil {
-		return batch.Batch{}, fmt.Errorf("table: %w", err)
+		return batch.Batch{}, err
 	}
 	if table.Retired {
 		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)

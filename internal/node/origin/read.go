@@ -15,9 +15,9 @@ import (
 
 // Read is part of the PublishService.
 func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*freshetv1.ReadResponse, error) {
-	table, err := o.watcher.Current().Table(request.Table)
+	table, err := o.table(request.Table)
 	if err != nil {
-		return nil, invalid(fmt.Errorf("table: %w", err))
+		return nil, invalid(err)
 	}
 	id := table.ID()
 	most, bytes := 1, freshetv1.MaxLookupBytes
@@ -47,7 +47,7 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 	keys, places := make([][]row.Key, o.shape.Groups), make([][]int, o.shape.Groups)
 	for i, id := range ids {
 		key := table.Key(id)
-		number := partition.Of(key, o.shape.Partitions).Group(o.shape.Groups)
+		number := o.shape.GroupOf(key)
 		keys[number], places[number] = append(keys[number], key), append(places[number], i)
 	}
 	response := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}

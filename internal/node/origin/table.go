@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -20,9 +21,9 @@ const pageBytes, pageRows = 1 << 20, 8 << 10
 
 // List is part of the TableService.
 func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
-	table, err := o.watcher.Current().Table(request.Table)
+	table, err := o.table(request.Table)
 	if err != nil {
-		return nil, invalid(fmt.Errorf("table: %w", err))
+		return nil, invalid(err)
 	}
 	if int(request.Partition) >= o.shape.Partitions {
 		return nil, invalid(fmt.Errorf("partition: there is no partition %d: use 0 to %d", request.Partition, o.shape.Partitions-1))
@@ -61,13 +62,11 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 
 // Drop is part of the TableService.
 func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*freshetv1.DropResponse, error) {
-	table, err := o.watcher.Current().Table(request.Table)
-	switch {
-	case err != nil:
-		return nil, invalid(fmt.Errorf("table: %w", err))
-	case int(request.Group) >= o.shape.Groups:
-		return nil, invalid(fmt.Errorf("group: there is no group %d: use 0 to %d", request.Group, o.shape.Groups-1))
-	case !table.Retired:
+	table, err := o.table(request.Table)
+	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
+		return nil, invalid(err)
+	}
+	if !table.Retired {
 		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
 	}
 	entry, err := ledger.DropTable(time.Now(), table.ID())

@@ -1,0 +1,55 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// asStatus gives an error the code that publish.proto promises for it.
+func asStatus(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	code := codes.Internal
+	switch {
+	case errors.Is(err, group.ErrNotLeader), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		code = codes.Unavailable
+	case errors.Is(err, group.ErrBusy):
+		code = codes.ResourceExhausted
+	case errors.Is(err, ledger.ErrFenced):
+		code = codes.FailedPrecondition
+	case errors.Is(err, ledger.ErrEarly):
+		code = codes.Aborted
+	case errors.Is(err, ledger.ErrLate):
+		code = codes.OutOfRange
+	case errors.Is(err, ledger.ErrReused):
+		code = codes.AlreadyExists
+	}
+	return status.Error(code, err.Error())
+}
+
+func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }
+
+// table finds the table that a request names.
+func (o *origin) table(name string) (config.Table, error) {
+	table, err := o.watcher.Current().Table(name)
+	if err != nil {
+		return table, fmt.Errorf("table: %w", err)
+	}
+	return table, nil
+}
+
+func (o *origin) checkGroup(number uint32) error {
+	if int(number) >= o.shape.Groups {
+		return fmt.Errorf("group: there is no group %d: use 0 to %d", number, o.shape.Groups-1)
+	}
+	return nil
+}
