@@ -1,4 +1,4 @@
-// Package clock reads the one clock that promises may rest on.
+// Package clock reads the one clock that promises may rest on, and waits.
 //
 // Protocol code never calls it. It is handed the reading, as a time.Duration
 // named now, so that a simulation can hand it another.
@@ -6,6 +6,7 @@ package clock
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,5 +29,18 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	case <-time.After(d):
 		return true
+	}
+}
+
+// Ticks yields the time at once, and then each period until ctx ends. A slow loop skips ticks.
+func Ticks(ctx context.Context, period time.Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for ticks := time.Tick(period); yield(Now()); {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
 	}
 }

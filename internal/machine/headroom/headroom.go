@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -28,13 +30,8 @@ func Limit(ctx context.Context, bytes uint64) {
 		return
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	var before uint64
-	for current, ticks := 0, time.Tick(adjustEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	before, current := uint64(0), 0
+	for range clock.Ticks(ctx, adjustEvery) {
 		metrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		garbage := min(max(allocated-before, leastBytes), bytes)

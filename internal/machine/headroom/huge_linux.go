@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -21,12 +23,7 @@ const (
 //
 // It is advice, which a kernel before Linux 6.1 refuses.
 func Gather(ctx context.Context) {
-	for ticks := time.Tick(gatherEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range clock.Ticks(ctx, gatherEvery) {
 		gather(heap())
 	}
 }

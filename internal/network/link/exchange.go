@@ -127,7 +127,11 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	tasks.Go(func() { every(ctx, x.tickEvery(), func() { x.tick(clock.Now()) }) })
+	tasks.Go(func() {
+		for now := range clock.Ticks(ctx, x.tickEvery()) {
+			x.tick(now)
+		}
+	})
 	tasks.Go(func() { x.throttle.run(ctx) })
 	tasks.Go(func() { x.dialAll(ctx) })
 	for {
@@ -139,19 +143,6 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 			return nil
 		default:
 			return fmt.Errorf("accepting feeds: %w", err)
-		}
-	}
-}
-
-func every(ctx context.Context, period time.Duration, do func()) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			do()
 		}
 	}
 }

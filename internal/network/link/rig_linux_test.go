@@ -245,3 +245,16 @@ func (r *rig) lower(budget float64) {
 	}
 	r.budgets[out] = append(r.budgets[out], window.Budget{From: clock.Now(), BitsPerSecond: budget})
 }
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}

@@ -43,7 +43,9 @@ func (t *throttle) run(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-t.opened:
-		every(ctx, budget.Step, func() { t.with(t.step) })
+		for range clock.Ticks(ctx, budget.Step) {
+			t.with(t.step)
+		}
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 // healthEvery is how soon those who watch gRPC health hear of a change.
@@ -46,7 +48,7 @@ func (h currentHealth) List(ctx context.Context, request *grpc_health_v1.HealthL
 func (h currentHealth) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
 	h.port.publishHealth()
 	go func() {
-		for ticks := time.Tick(healthEvery); stream.Context().Err() == nil; <-ticks {
+		for range clock.Ticks(stream.Context(), healthEvery) {
 			h.port.publishHealth()
 		}
 	}()

@@ -17,6 +17,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -177,9 +178,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 
 // tick drives the groups, and lets the node spend the share of the budgets that its leases are worth.
 func (o *origin) tick(ctx context.Context) error {
-	ticker := time.NewTicker(group.TickEvery)
-	defer ticker.Stop()
-	for {
+	for range clock.Ticks(ctx, group.TickEvery) {
 		var leased []int
 		var until time.Duration
 		var err error
@@ -197,12 +196,8 @@ func (o *origin) tick(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w; nothing was acknowledged that is not on two disks: mend or free this one, and start the node again", err)
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
 	}
+	return nil
 }
 
 // apply puts in force the parts of a configuration that may change.

@@ -120,23 +120,18 @@ func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
 
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
-	ticker := time.NewTicker(group.TickEvery)
-	defer ticker.Stop()
 	var told map[uint32]uint64
-	for repeatAt := clock.Now(); ; {
+	var repeatAt time.Duration
+	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
 		var terms map[uint32]uint64
 		o.groups.do(func(node *group.Node, _ time.Duration) { terms = node.Terms() })
-		if now := clock.Now(); now >= repeatAt || !maps.Equal(terms, told) {
+		if now >= repeatAt || !maps.Equal(terms, told) {
 			told, repeatAt = terms, now+time.Second
 			origins := config.Addresses(o.watcher.Current().Origin.Nodes)
 			if err := stream.Send(&freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins}); err != nil {
 				return err
 			}
 		}
-		select {
-		case <-stream.Context().Done():
-			return nil
-		case <-ticker.C:
-		}
 	}
+	return nil
 }

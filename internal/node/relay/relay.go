@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,9 +101,7 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 // those carry rows, that part is on loan, and a dead relay's goes to its heir.
 func (r *relay) holdShare(ctx context.Context) {
 	_, lends := r.watcher.Current().Inherits()[r.self.Name]
-	ticker := time.NewTicker(loan.Term / 40)
-	defer ticker.Stop()
-	for {
+	for range clock.Ticks(ctx, loan.Term/40) {
 		senders := r.node.Replica.Senders()
 		each := 1 / float64(senders)
 		share := link.Share{Senders: senders, Kept: each}
@@ -113,11 +110,6 @@ func (r *relay) holdShare(ctx context.Context) {
 			share.Kept, share.Fraction, share.Until = each*loan.Kept, each*shares, until
 		}
 		r.node.Exchange.SetShare(share)
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 	}
 }
 

@@ -36,16 +36,8 @@ func (n Node) trouble() string {
 
 // watch shows the node's state to observe, again and again until ctx ends.
 func (n Node) watch(ctx context.Context, observe func(now time.Duration, state replica.Status)) {
-	ticker := time.NewTicker(observeEvery)
-	defer ticker.Stop()
-	for {
-		now := clock.Now()
+	for now := range clock.Ticks(ctx, observeEvery) {
 		observe(now, n.Replica.Status(now))
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -65,16 +66,11 @@ func (p *Page) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (p *Page) keepAsking(ctx context.Context) {
-	for ticks := time.Tick(askEvery); ; {
+	for range clock.Ticks(ctx, askEvery) {
 		asking, cancel := context.WithTimeout(ctx, askPatience)
 		status, err := p.ask(asking)
 		cancel()
 		p.record.add(time.Now(), status, err)
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
 	}
 }
 
