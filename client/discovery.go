@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -37,8 +36,8 @@ type server struct {
 	shunned    atomic.Pointer[time.Time] // until when, after it failed or stalled
 
 	// Only discovery touches these.
-	partitions []partition.ID
-	listed     time.Time
+	shard  span
+	listed time.Time
 }
 
 // discovery learns a region's hosts from its relays. It is not safe for concurrent use.
@@ -87,10 +86,8 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 			continue
 		}
 		server.ready.Store(ready[address])
-		for _, p := range server.partitions {
-			if int(p) < len(view.holders) {
-				view.holders[p] = append(view.holders[p], server)
-			}
+		for p := server.shard.first; p < server.shard.end && int(p) < len(view.holders); p++ {
+			view.holders[p] = append(view.holders[p], server)
 		}
 	}
 	return view, nil
@@ -111,7 +108,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 			d.servers[host.Address] = &server{connection: connection, options: d.options}
 		}
 		server := d.servers[host.Address]
-		server.partitions, server.listed = partitionsOf(host, int(description.Partitions)), now
+		server.shard, server.listed = shardOf(host, int(description.Partitions)), now
 		ready[host.Address] = ready[host.Address] || host.Ready
 	}
 	return nil

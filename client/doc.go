@@ -3,4 +3,7 @@
 // A trainer uses a [Publisher], and a ranker a [Reader]. Both learn the shape
 // of the cluster from the nodes that they are given, and both find another
 // node when one fails. [DialHost] talks to one host and no other.
+//
+// The rest is for operators: an [Origin] reads, lists and drops what was published, and
+// [Status], [Hosts], [Verify], [Replace] and [Override] are behind the commands of those names.
 package client

@@ -32,8 +32,16 @@ func (e *NotReadyError) Error() string {
 // Host talks to one host, and never moves to another. It is for tools and
 // checks; rankers use a [Reader]. It is safe for concurrent use.
 type Host struct {
-	connection  *grpc.ClientConn
-	description atomic.Pointer[freshetv1.DescribeResponse]
+	connection *grpc.ClientConn
+	view       atomic.Pointer[hostView]
+}
+
+// hostView is what a host last said of itself. It never changes once made.
+type hostView struct {
+	name       string
+	tables     []Table
+	partitions int // of the cluster
+	shard      span
 }
 
 // DialHost connects to the host at address, which need not be ready.
@@ -54,22 +62,17 @@ func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (
 func (h *Host) Close() error { return h.connection.Close() }
 
 // Name returns the host's name.
-func (h *Host) Name() string { return h.description.Load().Node }
+func (h *Host) Name() string { return h.view.Load().name }
 
 // Tables lists the cluster's tables.
-func (h *Host) Tables() []Table { return tablesOf(h.description.Load()) }
+func (h *Host) Tables() []Table { return slices.Clone(h.view.Load().tables) }
 
 // Holds reports whether a row of a known table lies in the host's shard.
 func (h *Host) Holds(table string, id uint64) bool {
-	description := h.description.Load()
-	host, count := description.Hosts[0], int(description.Partitions)
-	i := slices.IndexFunc(description.Tables, func(known *freshetv1.Table) bool { return known.Name == table })
-	if i < 0 || host.ShardIndex >= host.ShardCount {
-		return false
-	}
-	first, end := partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(count)
-	at := partition.Of(tableOf(description.Tables[i]).id().Key(id), count)
-	return first <= at && at < end
+	view := h.view.Load()
+	known, err := findTable(view.tables, table)
+	at := partition.Of(known.id().Key(id), view.partitions)
+	return err == nil && view.shard.first <= at && at < view.shard.end
 }
 
 // Ready returns nil if the host is answering lookups, and a [*NotReadyError] if it refuses them.
@@ -132,13 +135,13 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 
 // table finds a table, asking the host again in case it was added lately.
 func (h *Host) table(ctx context.Context, name string) (Table, error) {
-	if table, err := findTable(h.Tables(), name); err == nil {
+	if table, err := findTable(h.view.Load().tables, name); err == nil {
 		return table, nil
 	}
 	if _, err := h.describe(ctx); err != nil {
 		return Table{}, err
 	}
-	return findTable(h.Tables(), name)
+	return findTable(h.view.Load().tables, name)
 }
 
 func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
@@ -149,8 +152,9 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 	if description.Role != freshetv1.Role_ROLE_HOST || len(description.Hosts) != 1 {
 		return nil, fmt.Errorf("%s is %s, which is not a host: give a host's address", addressOf(h.connection), description.Node)
 	}
-	h.description.Store(description)
-	return description.Hosts[0], nil
+	self, count := description.Hosts[0], int(description.Partitions)
+	h.view.Store(&hostView{name: description.Node, tables: tablesOf(description), partitions: count, shard: shardOf(self, count)})
+	return self, nil
 }
 
 func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids []uint64) (*Rows, error) {
@@ -175,10 +179,13 @@ func hostError(connection *grpc.ClientConn, err error) error {
 	return fmt.Errorf("host %s: %w", addressOf(connection), err)
 }
 
-// partitionsOf returns what a host holds, or nothing if its shard makes no sense.
-func partitionsOf(host *freshetv1.Host, count int) []partition.ID {
-	if host.ShardIndex >= host.ShardCount {
-		return nil
+// span is the partitions from first up to, but not including, end.
+type span struct{ first, end partition.ID }
+
+// shardOf returns what a host holds of count partitions, or nothing if its shard makes no sense.
+func shardOf(host *freshetv1.Host, count int) (held span) {
+	if host.ShardIndex < host.ShardCount {
+		held.first, held.end = partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(count)
 	}
-	return partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Partitions(count)
+	return held
 }

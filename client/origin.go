@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -55,7 +56,7 @@ func (o *Origin) Close() error {
 }
 
 // Tables returns the cluster's tables, as last heard.
-func (o *Origin) Tables() []Table { return append([]Table(nil), *o.tables.Load()...) }
+func (o *Origin) Tables() []Table { return slices.Clone(*o.tables.Load()) }
 
 // Read returns a row for each id. It sees every publish that was acknowledged
 // before the call, and waits through a change of leader until ctx ends.

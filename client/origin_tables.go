@@ -35,7 +35,7 @@ func (o *Origin) Explain(ctx context.Context, table string, id uint64) (*freshet
 	if err != nil {
 		return nil, err
 	}
-	group := partition.Of(found.id().Key(id), o.shape.Partitions).Group(o.shape.Groups)
+	group := o.shape.GroupOf(found.id().Key(id))
 	return leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Explain, &freshetv1.ExplainRequest{Table: table, Id: id})
 }
 

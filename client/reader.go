@@ -115,9 +115,10 @@ func (r *Reader) SetHedge(after time.Duration) {
 }
 
 // Tables lists the cluster's tables.
-func (r *Reader) Tables() []Table { return append([]Table(nil), r.routes.Load().tables...) }
+func (r *Reader) Tables() []Table { return slices.Clone(r.routes.Load().tables) }
 
-// Lookup returns the rows with the given ids, which may repeat.
+// Lookup returns the rows with the given ids, which may repeat. A host refuses
+// more than 65,536 at a time, or more than 64 MiB of values.
 //
 // If some rows could not be had from any host, it returns the rest together
 // with an error, which wraps a [*NotReadyError] if a host refused. Rows.Hosts

@@ -69,13 +69,9 @@ func (p Part) Holds(table Table, id uint64) bool {
 func tablesOf(description *freshetv1.DescribeResponse) []Table {
 	tables := make([]Table, len(description.Tables))
 	for i, table := range description.Tables {
-		tables[i] = tableOf(table)
+		tables[i] = Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
 	}
 	return tables
-}
-
-func tableOf(table *freshetv1.Table) Table {
-	return Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
 }
 
 func findTable(tables []Table, name string) (Table, error) {
