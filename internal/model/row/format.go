@@ -37,6 +37,9 @@ func (f Format) String() string {
 	return formatNames[f]
 }
 
+// WeightBytes returns the size of one weight.
+func (f Format) WeightBytes() int { return f.Bytes(1) - f.Bytes(0) }
+
 // Bytes returns the size of a row of that many weights.
 func (f Format) Bytes(weights int) int {
 	switch f {

@@ -60,8 +60,7 @@ func Unpack(dst []float32, format row.Format, packed []byte) []float32 {
 
 // Count returns how many whole weights a row of that many bytes holds.
 func Count(format row.Format, bytes int) int {
-	trailer := format.Bytes(0)
-	return max(bytes-trailer, 0) / (format.Bytes(1) - trailer)
+	return max(bytes-format.Bytes(0), 0) / format.WeightBytes()
 }
 
 func fp32At(packed []byte, offset int) float32 {

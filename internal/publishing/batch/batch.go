@@ -83,14 +83,13 @@ func (b Batch) checkLengths() error {
 
 func (b Batch) checkLayer() error {
 	format := b.Table.Format()
-	step := format.Bytes(1) - format.Bytes(0)
 	switch {
 	case len(b.IDs) > 1:
 		return fmt.Errorf("ids: got %d for a table of dense layers: publish one layer at a time", len(b.IDs))
 	case len(b.Values) > row.MaxDenseBytes:
 		return fmt.Errorf("values: %d bytes are over a dense layer's limit of %d: publish it as several layers",
 			len(b.Values), row.MaxDenseBytes)
-	case len(b.Values) < format.Bytes(1) || len(b.Values)%step != 0:
+	case len(b.Values) < format.Bytes(1) || len(b.Values)%format.WeightBytes() != 0:
 		return fmt.Errorf("values: %d bytes are not a layer of %s: send one or more whole weights", len(b.Values), format)
 	}
 	return nil

@@ -131,5 +131,5 @@ func formatOf(tensorType string) client.Format {
 
 // elements returns how many of its tensor type a row of that many bytes has.
 func elements(format client.Format, bytes int) int64 {
-	return int64(bytes / (row.Format(format).Bytes(1) - row.Format(format).Bytes(0)))
+	return int64(bytes / row.Format(format).WeightBytes())
 }
