@@ -216,7 +216,7 @@ func (r *linkRig) check() {
 		}
 		for n := written - partitionRows; n < written; {
 			want, arrived := r.write(p, n), false
-			r.to[p].Copy(p).Read(r.table, []row.Key{want.Key}, func(_ int, held row.Row) {
+			r.to[p].Copy(p).Read(r.table, want.Key, func(held row.Row) {
 				arrived = bytes.Equal(held.Value, want.Value)
 			})
 			if arrived {

@@ -121,7 +121,7 @@ func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
 // read returns a node's state of a row, and its position in the history.
 // It fails unless that state was published.
 func (w *world) read(n *node, h *history) (held row.Row, position int) {
-	n.replica.Copy(h.partition).Read(h.table, []row.Key{h.key}, func(_ int, r row.Row) {
+	n.replica.Copy(h.partition).Read(h.table, h.key, func(r row.Row) {
 		held, held.Value = r, slices.Clone(r.Value)
 	})
 	position = h.at(held.Version)

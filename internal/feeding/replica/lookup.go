@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/prefetch"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
@@ -142,18 +141,12 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 	}
 }
 
-// Read is Lookup with no proof of freshness. It is for an origin, which has its own.
-func (c *Copy) Read(id row.Table, keys []row.Key, found func(i int, r row.Row)) {
+// Read is Lookup of one row, with no proof of freshness. It is for an origin, which has its own.
+func (c *Copy) Read(id row.Table, key row.Key, found func(row.Row)) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	rows := c.partition.Rows
-	table := rows.Existing(id)
-	for i, key := range keys {
-		if table != nil && i%prefetch.Batch == 0 {
-			table.Prefetch(keys[i:min(i+prefetch.Batch, len(keys))])
-		}
-		found(i, rows.Get(table, key))
-	}
+	found(rows.Get(rows.Existing(id), key))
 }
 
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -38,10 +39,8 @@ type CopyStatus struct {
 type FeedStatus struct {
 	// Site is the receiver's. Receiver is its name, or "" if the feed has no session.
 	Site, Receiver string
-	// Age is that of the frontier that the receiver is believed to have, or UnknownAge.
-	Age          time.Duration
-	BacklogRows  int
-	BacklogBytes int64
+	BacklogRows    int
+	BacklogBytes   int64
 	// SpilledRows are those of the backlog that had no room in the feeds' memory.
 	SpilledRows int
 	// OverdueRows are those of a session's backlog that have missed the target, or have never arrived.
@@ -91,21 +90,20 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		status.ImportsFrom = c.route.value
 	}
 	for _, out := range c.outbound {
-		record := out.sender.Feed()
-		feed := FeedStatus{
-			Site: out.peer.remote.Site, Receiver: out.peer.remote.Name, Age: c.age(now, record.Frontier()),
-			Comparing: out.sender.Comparing(), Auditing: out.sender.Auditing(), SpilledRows: record.Spilled(),
-		}
-		feed.BacklogRows, feed.BacklogBytes = record.Backlog()
-		feed.OverdueRows = record.BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
-		status.Feeds = append(status.Feeds, feed)
+		each := feedStatus(out.peer.remote.Site, out.sender.Feed())
+		each.Receiver, each.Comparing, each.Auditing = out.peer.remote.Name, out.sender.Comparing(), out.sender.Auditing()
+		each.OverdueRows = out.sender.Feed().BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
+		status.Feeds = append(status.Feeds, each)
 	}
 	for _, region := range c.regions {
 		if region.session == nil {
-			feed := FeedStatus{Site: region.site, Age: c.age(now, region.feed.Frontier()), SpilledRows: region.feed.Spilled()}
-			feed.BacklogRows, feed.BacklogBytes = region.feed.Backlog()
-			status.Feeds = append(status.Feeds, feed)
+			status.Feeds = append(status.Feeds, feedStatus(region.site, region.feed))
 		}
 	}
 	return status
+}
+
+func feedStatus(site string, of *feed.Feed) FeedStatus {
+	rows, bytes := of.Backlog()
+	return FeedStatus{Site: site, BacklogRows: rows, BacklogBytes: bytes, SpilledRows: of.Spilled()}
 }

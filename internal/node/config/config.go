@@ -92,11 +92,6 @@ func (c *Config) Table(name string) (Table, error) {
 	return find(c.Tables, "table", name, func(t Table) string { return t.Name })
 }
 
-// Region returns the region of that name, or an error that lists the others.
-func (c *Config) Region(name string) (Region, error) {
-	return find(c.Regions, "region", name, func(r Region) string { return r.Name })
-}
-
 // OriginNode returns the origin node of that name, or an error that lists the others.
 func (c *Config) OriginNode(name string) (Node, error) {
 	return find(c.Origin.Nodes, "origin node", name, nodeName)

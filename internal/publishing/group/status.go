@@ -11,10 +11,8 @@ type Status struct {
 	// Seated says that the node has a seat, whether or not it can fill it yet.
 	Seated bool
 	// Voting says that the node's member counts in quorums.
-	Voting  bool
-	Leading bool
-	// Leader is empty if the node knows of none.
-	Leader              string
+	Voting              bool
+	Leading             bool
 	Term, Applied, Last uint64
 	// Members lists the seats, such as "origin-1" or "origin-2 (learner)".
 	Members []string
@@ -44,7 +42,6 @@ func (n *Node) Status(now time.Duration) []Status {
 			s.Voting, s.Leading = m.admitted && self.Voter, m.reign != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
-			s.Leader, _ = m.nodeOf(m.leader)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)
 			}

@@ -30,7 +30,7 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 		if !ok || v.incarnation != l.incarnation {
 			return false
 		}
-		l.copies[i].Read(table, keys[n:n+1], func(_ int, r row.Row) { found(n, r) })
+		l.copies[i].Read(table, key, func(r row.Row) { found(n, r) })
 	}
 	return true
 }

@@ -57,7 +57,7 @@ func (n node) write(version row.Version, count int) {
 func (n node) version(t *testing.T) (version row.Version) {
 	t.Helper()
 	for id := range uint64(rows) {
-		n.copy.Read(items, []row.Key{items.Key(id)}, func(_ int, r row.Row) {
+		n.copy.Read(items, items.Key(id), func(r row.Row) {
 			if id == 0 {
 				version = r.Version
 			}
