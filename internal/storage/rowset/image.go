@@ -24,7 +24,7 @@ const dropMark = 1<<64 - 1
 // runBytes is about how much is copied under the lock at a time.
 const runBytes = 32 << 10
 
-var errRetired = errors.New("the partition was replaced while it was being saved")
+var errClosed = errors.New("the partition was replaced while it was being saved")
 
 // Save writes an image, holding lock only for moments. Rows may change
 // meanwhile. That is harmless, because the image claims only the frontier
@@ -42,10 +42,10 @@ func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 		}
 	}
 	lock.Lock()
-	end, retired := s.ending(frontier), s.retired
+	end, closed := s.ending(frontier), s.closed
 	lock.Unlock()
-	if retired {
-		return 0, errRetired
+	if closed {
+		return 0, errClosed
 	}
 	_, err := w.Write(end)
 	return frontier, err

@@ -16,9 +16,9 @@ type Set struct {
 	// Horizon: a row that was deleted at or below this version may have left no tombstone.
 	Horizon row.Version
 
-	tables  []*Table
-	byID    map[row.Table]*Table
-	retired bool
+	tables []*Table
+	byID   map[row.Table]*Table
+	closed bool
 }
 
 // Table is a table with its number within the set. Numbers are dense and never change.
@@ -87,5 +87,5 @@ func (s *Set) Close() {
 	for _, table := range s.tables {
 		table.Close()
 	}
-	*s = Set{byID: map[row.Table]*Table{}, retired: true}
+	*s = Set{byID: map[row.Table]*Table{}, closed: true}
 }

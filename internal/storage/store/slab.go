@@ -30,8 +30,8 @@ type Slab struct {
 	// chunks[c] holds the records whose number is c bits long.
 	chunks   [][]byte
 	mappings [][]byte
-	// marks[c] is how things stood once chunks[c] had been made.
-	marks []mark
+	// reserved[c] is what Truncate goes back to: the address space just after chunks[c] was made.
+	reserved []reservation
 	// spare is what no chunk uses yet of the last mapping.
 	spare []byte
 	// gathered is where the last mapping's huge pages end.
@@ -41,8 +41,8 @@ type Slab struct {
 	nextFree uint32
 }
 
-type mark struct {
-	mappings int
+type reservation struct {
+	mappings int // how many
 	spare    []byte
 }
 
@@ -64,7 +64,7 @@ func (s *Slab) Allocate() uint32 {
 	}
 	if bits.Len32(s.issued) == len(s.chunks) {
 		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
-		s.marks = append(s.marks, mark{len(s.mappings), s.spare})
+		s.reserved = append(s.reserved, reservation{len(s.mappings), s.spare})
 	}
 	s.issued++
 	s.gather()
@@ -100,11 +100,11 @@ func (s *Slab) Truncate(end uint32) {
 		return
 	}
 	chunks := bits.Len32(end-1) + 1
-	last := s.marks[chunks-1]
+	last := s.reserved[chunks-1]
 	for _, mapping := range s.mappings[last.mappings:] {
 		unmap(mapping)
 	}
-	s.chunks, s.marks, s.issued = s.chunks[:chunks], s.marks[:chunks], end
+	s.chunks, s.reserved, s.issued = s.chunks[:chunks], s.reserved[:chunks], end
 	s.mappings, s.spare = s.mappings[:last.mappings], last.spare
 	if len(s.mappings) == 0 {
 		clear(s.chunks[chunks-1][(int(end)-1<<(chunks-1)>>1)*s.stride:])
