@@ -18,6 +18,7 @@ type deadlines struct {
 	// Rows born before hurried are awaited by a host that refuses lookups meanwhile.
 	hurried tick
 
+	// share is the part of the link that is claimed, as last worked out at planned.
 	share   float32
 	planned tick
 	// credit is the bytes that the oldest rows are owed.

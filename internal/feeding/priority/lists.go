@@ -54,7 +54,7 @@ func (l *lists) remove(ticket Ticket) bool {
 
 // splice moves all of one list to the end of another.
 func (l *lists) splice(from, to int) {
-	if _, any := l.first(from); !any {
+	if _, found := l.first(from); !found {
 		return
 	}
 	source, head := l.nodes.At(uint32(from)+1), l.nodes.At(uint32(to)+1)

@@ -11,8 +11,10 @@
 // Old rows override that order when they must (deadlines.go), and a receiver
 // that is past the bound gets an order of its own (recovery.go).
 //
-// Every call takes bounded time, whatever the backlog. A row costs 4 bytes, 4
-// more in each queue that hears of reads, and 48 while it waits in one.
+// Ages are measured in "targets": multiples of the staleness target. Rates are events in one target.
+//
+// Except under TopK, every call takes bounded time, whatever the backlog. A row costs
+// 4 bytes, 4 more in each queue that hears of reads, and 48 while it waits in one.
 //
 // It has no clock and no randomness, and is not safe for concurrent use. The
 // caller holds one lock over a Planner and all of its queues.

@@ -21,11 +21,11 @@ const (
 	coldestShelf = -20
 )
 
-// recover returns the next row if the receiver is past the bound.
+// nextInRecovery returns the next row if the receiver is past the bound.
 //
 // Recovery begins at the bound, and takes in every row past the last call.
 // So when it ends the receiver has a margin, and does not drop out again.
-func (q *scheduler) recover() (Ticket, bool) {
+func (q *scheduler) nextInRecovery() (Ticket, bool) {
 	s := &q.shelves
 	for moves := 0; moves < maxMoves && q.deadlines.bound > 0 && s.count < q.count; moves++ {
 		ticket := q.deadlines.oldest()

@@ -45,8 +45,8 @@ type waiting struct {
 }
 
 const (
-	// A turn is looked at again within the horizon, since prices and rates move.
-	horizon = ticksInTarget / 4
+	// No turn is filed further ahead than recheckWithin, since prices and rates move.
+	recheckWithin = ticksInTarget / 4
 	// A queue that has not been popped for so long has lost its session or its link.
 	// It only records rows, and works out their turns when it wakes.
 	dormantAfter = ticksInTarget / 10
@@ -61,7 +61,7 @@ func newScheduler(planner *Planner) *scheduler {
 		planner:   planner,
 		lastPop:   longAgo,
 		deadlines: newDeadlines(planner.tick(planner.bound)),
-		turns:     newWheel(2*horizon, shelfCount),
+		turns:     newWheel(2*recheckWithin, shelfCount),
 		forecast:  newForecast(&planner.writes),
 	}
 	q.shelves = shelves{lists: &q.turns.lists, first: q.turns.spare()}
@@ -194,7 +194,7 @@ func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool
 	if keep, updated := q.forecast.update(q.now); updated {
 		q.norms.fade(keep)
 	}
-	ticket, recovering := q.recover()
+	ticket, recovering := q.nextInRecovery()
 	if !recovering {
 		ticket = q.choose(float32(bytesPerSecond * q.planner.tickLength.Seconds()))
 	}
@@ -228,7 +228,7 @@ func (q *scheduler) nextInTurn(fallback Ticket) Ticket {
 		q.lookAhead(ticket)
 		row := q.row(ticket)
 		turn := q.turn(row)
-		if min(turn, q.now+horizon) > max(tick(filed), q.now) {
+		if min(turn, q.now+recheckWithin) > max(tick(filed), q.now) {
 			q.file(ticket, turn)
 			continue
 		}
@@ -255,7 +255,7 @@ func (q *scheduler) file(ticket Ticket, turn tick) {
 	if q.turns.remove(ticket) {
 		earliest = min(q.now, max(tick(q.turns.cursor), q.born(q.row(ticket))))
 	}
-	q.turns.add(ticket, int64(min(max(turn, earliest), q.now+horizon)))
+	q.turns.add(ticket, int64(min(max(turn, earliest), q.now+recheckWithin)))
 }
 
 func (q *scheduler) turn(row *waiting) tick {
