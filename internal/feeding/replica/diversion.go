@@ -22,10 +22,12 @@ const reconnection = 6 * time.Second
 
 // diversion is a copy's way round a slow link.
 type diversion struct {
-	relief      steady[bool]
+	// relief is whether the route advises a move.
+	relief steady[bool]
+	// divertedTo is the site that was moved to, until divertedEnd, or "".
 	divertedTo  string
 	divertedEnd time.Duration
-	// stalling compares the frontier's last two ages, taken divertAfter apart.
+	// stalling is route.View's. It compares the frontier's age with lastAge, taken at ageAt.
 	stalling       bool
 	lastAge, ageAt time.Duration
 	// sender has fed the copy since senderSince.

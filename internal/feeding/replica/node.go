@@ -5,6 +5,14 @@
 // each [Peer] and its connection. The package has no socket, file, goroutine
 // or clock of its own, so the simulation drives the same code as a process does.
 //
+// A [Copy] is one lock around a feed.Partition and its sessions. Where to read:
+//
+//   - rows come in by origin.go, from Raft, or by inbound.go, from a peer;
+//   - they go out by outbound.go, in the turns that turn.go and queue.go share out;
+//   - a relay chooses whom to take them from in source.go and diversion.go, a host in standby.go;
+//   - lookup.go reads them, if ready.go allows, and reads.go reports what was read;
+//   - lending.go and senders.go agree on who may spend a site's budgets.
+//
 // It is safe for concurrent use. Locks are taken in the order Copy, then Node
 // or Peer; those two are never held while taking another. Only a
 // [Reader] holds several copies' locks, which it takes in order of partition.

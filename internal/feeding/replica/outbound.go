@@ -40,12 +40,11 @@ type outbound struct {
 	// answered is the last ping that got a Progress.
 	answered uint64
 
-	// These are guarded by the peer's lock: whether the session is in each of its lanes, and until which round.
-	waiting [lanes]bool
-	round   [lanes]uint64
-	// As of its last turn: the steps by which it is late, and whether the copy feeds no other site.
-	late int
-	sole bool
+	// These are guarded by the peer's lock; see queue.go.
+	waiting [lanes]bool   // whether the session is in each lane's queue
+	round   [lanes]uint64 // in which its turn there comes
+	late    int           // by how many steps, as of its last turn
+	sole    bool          // the copy feeds no other site
 }
 
 func (c *Copy) outboundTo(peer *Peer) *outbound {
@@ -186,7 +185,7 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	sentSome := len(messages) > before
 	if t.ping != 0 && (t.ping != out.answered || out.sender.HasNews(c.restored)) {
 		if progress := out.sender.Progress(t.pingArrived, c.restored); progress != nil {
-			out.answered, out.peer.behind = t.ping, c.age(t.now, row.Version(progress.From+progress.Advance))
+			out.answered, out.peer.promisedAge = t.ping, c.age(t.now, row.Version(progress.From+progress.Advance))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
 		}
 	}

@@ -37,7 +37,8 @@ type Peer struct {
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
 	credit  layerCredit    // Next's own
-	behind  time.Duration  // Next's own: the age of the last frontier that it sent
+	// promisedAge is Next's own: the proved age of the frontier in its last Progress. It sizes turns.
+	promisedAge time.Duration
 
 	mu sync.Mutex
 	// outbox is the small messages that go ahead of rows.
@@ -90,6 +91,8 @@ func (p *Peer) Close() {
 func (p *Peer) local() bool { return p.remote.Site == p.node.options.Self.Site }
 
 func (p *Peer) offered() *offer { return p.offer.Load() }
+
+func (p *Peer) silence(now time.Duration) time.Duration { return now - time.Duration(p.heard.Load()) }
 
 // Receive takes in a frame. After an error, close the connection.
 func (p *Peer) Receive(now time.Duration, encoded []byte) error {

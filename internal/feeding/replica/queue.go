@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// A session waits a round of evenWait for its next turn. Once its rows are past the target, that halves
+// Turns go in order of round, which is a count and not a time. A session that joins a queue
+// gets its turn evenWait rounds later. Once its rows are past the target, that wait halves
 // each time they fall a further step behind. So a partition that has changed its sender, and whose whole
 // backlog is due at once, borrows the others' time. The steps end half way to the bound, so that
 // partitions that are past it cannot push the others there.
@@ -15,7 +16,8 @@ const (
 	evenWait  = 1 << lateSteps
 )
 
-// noteLateness works out how many steps a session across sites is behind. The copy's lock is held.
+// noteLateness works out how many steps a session across sites is behind. Unlike
+// promisedAge it needs no Progress and no proof: a guessed age counts. The copy's lock is held.
 func (out *outbound) noteLateness(now time.Duration) {
 	c := out.copy
 	if out.region == nil {

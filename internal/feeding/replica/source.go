@@ -27,9 +27,10 @@ type sources struct {
 	diversion
 	// standIn is whether the preferred relay has left the importing to us.
 	standIn steady[bool]
-	// hears is whether the origin offers this relay the partition. deaf: it offers it only to our sibling.
+	// hears is whether the origin offers this relay the partition.
 	hears bool
-	deaf  steady[bool]
+	// deaf is whether it offers it only to our sibling.
+	deaf steady[bool]
 	// importing is whether this relay brings the partition into the region.
 	importing bool
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
@@ -174,7 +175,7 @@ func (c *Copy) offerBy(now time.Duration, peer *Peer) route.Offer {
 	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
 	return route.Offer{
 		Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age,
-		Silence: now - time.Duration(peer.heard.Load()), Load: c.node.traffic.loadOf(now, peer.remote),
+		Silence: peer.silence(now), Load: c.node.traffic.loadOf(now, peer.remote),
 	}
 }
 

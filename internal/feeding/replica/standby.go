@@ -16,7 +16,7 @@ const pingsOfSilence = 3
 func (c *Copy) followImporter(now time.Duration, peers []*Peer) {
 	// Until it is restored, a host needs the word of every relay that may have fed it.
 	served := c.restored && slices.ContainsFunc(c.inbound, func(in *inbound) bool {
-		return in.receiver.Drained && in.peer.offered().imports(c.id) && !in.peer.hushed(now)
+		return in.receiver.Drained && in.peer.offered().imports(c.id) && in.peer.silence(now) <= pingsOfSilence*c.options.pingEvery()
 	})
 	for _, peer := range peers {
 		switch in := c.inboundFrom(peer); {
@@ -27,8 +27,4 @@ func (c *Copy) followImporter(now time.Duration, peers []*Peer) {
 			c.unsubscribe(in)
 		}
 	}
-}
-
-func (p *Peer) hushed(now time.Duration) bool {
-	return now-time.Duration(p.heard.Load()) > pingsOfSilence*p.node.options.pingEvery()
 }

@@ -97,7 +97,7 @@ func (p *Peer) turnBytes(bytesPerSecond float64) int {
 	if math.IsInf(bytesPerSecond, 1) {
 		return maxTurnBytes
 	}
-	balanced := math.Sqrt(balanceBytes * bytesPerSecond * min(max(p.behind, 0), p.node.options.Target).Seconds())
+	balanced := math.Sqrt(balanceBytes * bytesPerSecond * min(max(p.promisedAge, 0), p.node.options.Target).Seconds())
 	usual := min(max(bytesPerSecond*turnTime.Seconds(), balanced, minTurnBytes), maxTurnBytes)
 	timely := bytesPerSecond * (p.node.options.Target / turnsPerTarget).Seconds() / float64(max(1, p.waiting()))
 	return int(min(usual, max(timely, tinyTurnBytes)))
