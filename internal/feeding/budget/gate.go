@@ -1,9 +1,9 @@
 // Package budget decides when a node may put bytes on a link between sites.
 //
 // The promise is that no sliding [Window] holds more wire bytes than the link's
-// budget, summed over all nodes of the sending site. Nodes do not talk about it.
-// Each holds itself to its [Share], and waits before it uses a share that it has
-// just gained, as it also does after a start.
+// budget, summed over all nodes of the sending site. Nodes do not tell each other
+// what they have sent. Each holds itself to the [Share] that it is given, and waits
+// before it uses a share that it has just gained, as it also does after a start.
 //
 // Bytes are charged from TCP's own [Counters], so headers, retransmissions and
 // acknowledgements count. A [Flow] writes only in turns that the [Gate] deals.

@@ -1,8 +1,9 @@
 // Package loan lets a relay spend the budget of a sibling that cannot.
 //
 // Each of a region's relays owns an equal share of the links out of it, and has
-// one heir. Two relays alone cannot tell a dead sibling from one that is cut off
-// and still sending, so the origin node that leads group 0 is a witness:
+// one heir: the sibling that takes over its partitions. Two relays alone cannot tell a
+// dead sibling from one that is cut off and still sending, so the origin node that
+// leads group 0 is a witness. It and the heir are the share's two voters:
 //
 //   - the owner may spend its share while the witness or its heir backs it;
 //   - the heir may spend it while the witness and the heir itself both back that.

@@ -2,8 +2,8 @@
 //
 // A connection's first bytes say what it is: the HTTP/2 preface starts gRPC
 // (with health and reflection), [FeedByte] starts a feed, and anything else is
-// HTTP (/metrics, /readyz and /livez). Under TLS, the protocol that the handshake
-// settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
+// HTTP: metrics, health, profiles, and the upgrades that carry Raft. Under TLS, the protocol
+// that the handshake settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
 //
 // Every call is held to one table of who may make it, in access.go.
 package port

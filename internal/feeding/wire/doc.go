@@ -1,0 +1,2 @@
+// Package wire is the messages of a feed connection, generated from wire.proto.
+package wire

@@ -1,0 +1,2 @@
+// Package report is what nodes tell each other for package status, generated from report.proto.
+package report
