@@ -32,7 +32,7 @@ func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.Desc
 func describePatiently(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
 	for {
 		description, err := describe(ctx, connection)
-		if !leader.Passing(err) || trust.Distrusted(err) {
+		if !leader.Transient(err) || trust.Distrusted(err) {
 			return description, err
 		}
 		select {

@@ -171,7 +171,7 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	})
 	for err == nil {
 		var answer *freshetv1.PublishToGroupResponse
-		if answer, err = stream.Recv(); !leader.Passing(err) {
+		if answer, err = stream.Recv(); !leader.Transient(err) {
 			err = l.answer(answer.GetVersion(), err)
 		}
 	}

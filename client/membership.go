@@ -120,7 +120,7 @@ func askOrigins[Response any](
 				defer connection.Close()
 				answers[i], err = call(ctx, connection)
 			}
-			if err != nil && !leader.Passing(err) {
+			if err != nil && !leader.Transient(err) {
 				refusals[i] = errors.New(status.Convert(err).Message())
 			}
 		})

@@ -35,11 +35,11 @@ type room struct {
 type Buffer struct {
 	bytes []byte
 	class int
-	*loan
+	*debt
 }
 
-// loan is apart from its Buffer, so as to outlive it.
-type loan struct {
+// debt is what a client is charged for a Buffer. It is apart, so that it can be repaid once the Buffer is garbage.
+type debt struct {
 	room   *room
 	client *peer.Peer
 	bytes  int64 // zero once repaid
@@ -60,11 +60,11 @@ func (r *room) take(client *peer.Peer, length int) *Buffer {
 	}
 	b, reused := r.pools[class].Get().(*Buffer)
 	if !reused {
-		b = &Buffer{bytes: make([]byte, size), class: class, loan: &loan{room: r}}
+		b = &Buffer{bytes: make([]byte, size), class: class, debt: &debt{room: r}}
 		// When a connection breaks, gRPC drops its buffers without putting them back.
-		runtime.AddCleanup(b, (*loan).repay, b.loan)
+		runtime.AddCleanup(b, (*debt).repay, b.debt)
 	}
-	b.client, b.loan.bytes = client, int64(size)
+	b.client, b.debt.bytes = client, int64(size)
 	return b
 }
 
@@ -84,15 +84,15 @@ func (r *room) lend(client *peer.Peer, bytes int64) bool {
 	return true
 }
 
-func (l *loan) repay() {
-	r := l.room
+func (d *debt) repay() {
+	r := d.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.free += l.bytes
-	if r.held[l.client] -= l.bytes; r.held[l.client] == 0 {
-		delete(r.held, l.client)
+	r.free += d.bytes
+	if r.held[d.client] -= d.bytes; r.held[d.client] == 0 {
+		delete(r.held, d.client)
 	}
-	l.client, l.bytes = nil, 0
+	d.client, d.bytes = nil, 0
 }
 
 // Get makes a Buffer a mem.BufferPool of one, so that gRPC calls Put once the bytes have left.

@@ -32,7 +32,7 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 			return err
 		}
 		answer, err := stream.Recv()
-		if !repeatable && Passing(err) && status.Code(err) != codes.ResourceExhausted {
+		if !repeatable && Transient(err) && status.Code(err) != codes.ResourceExhausted {
 			unknown = status.Errorf(codes.Unavailable, "group %d may or may not have published the rows (%s): "+
 				"give publishes a stamp, so that they can be retried", request.Group, status.Convert(err).Message())
 			return nil

@@ -90,7 +90,7 @@ func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *
 			err = call(attempt, reign.connection)
 			release()
 			cancel()
-			if !Passing(err) {
+			if !Transient(err) {
 				return err
 			}
 			pause = time.After(retryPause)
@@ -107,8 +107,8 @@ func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *
 	}
 }
 
-// Passing reports whether a call that failed with err may succeed if repeated.
-func Passing(err error) bool {
+// Transient reports whether a call that failed with err may succeed if repeated.
+func Transient(err error) bool {
 	switch status.Code(err) {
 	case codes.Unavailable, codes.ResourceExhausted, codes.Aborted, codes.Canceled, codes.DeadlineExceeded:
 		return true

@@ -69,7 +69,7 @@ type Exchange struct {
 
 	mu        sync.Mutex
 	remotes   []Remote
-	sessions  map[seat]*session
+	sessions  map[peerKey]*session
 	refusedAt time.Time // when a refusal was last logged
 }
 
@@ -85,7 +85,7 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		tickEvery: node.TickEvery,
 		throttle:  newThrottle(),
 		changed:   make(chan struct{}, 1),
-		sessions:  map[seat]*session{},
+		sessions:  map[peerKey]*session{},
 	}
 }
 

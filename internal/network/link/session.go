@@ -18,9 +18,9 @@ import (
 // batch is about how many bytes one system call moves.
 const batch = 64 << 10
 
-// seat is a node's identity across its restarts. A seat has one session at a time.
-type seat struct {
-	role                replica.Role // so that a host, which names itself, cannot unseat a relay
+// peerKey is a node's identity across its restarts. Each has one session at a time.
+type peerKey struct {
+	role                replica.Role // so that a host, which names itself, cannot end a relay's session
 	name, site, address string
 }
 
@@ -36,7 +36,7 @@ type session struct {
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
-	defer x.takeSeat(seat{remote.Role, remote.Name, remote.Site, remote.Address}, s)()
+	defer x.register(peerKey{remote.Role, remote.Name, remote.Site, remote.Address}, s)()
 
 	s.peer = x.connect(remote, func() { signal(s.wake) })
 	defer s.peer.Close()
@@ -56,9 +56,8 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	}
 }
 
-// takeSeat ends the seat's earlier session, which its caller has given up on,
-// and returns the function that vacates the seat again.
-func (x *Exchange) takeSeat(at seat, s *session) (vacate func()) {
+// register makes s the peer's session. It ends any earlier one, which the peer has given up on.
+func (x *Exchange) register(at peerKey, s *session) (unregister func()) {
 	x.mu.Lock()
 	earlier := x.sessions[at]
 	x.sessions[at] = s

@@ -156,6 +156,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// idle is the weight of a socket with no backlog.
 func idle() int { return 0 }
 
 // awaitTurn waits until the socket may write. Call finishTurn after the writing.

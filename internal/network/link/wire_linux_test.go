@@ -93,8 +93,8 @@ func crashLoop(r *rig) {
 	}
 }
 
-// shakeHands has each receiver open a hundred more connections to each sender, all for one seat.
-// They unseat each other, so that handshakes are all that the link has room for.
+// shakeHands has each receiver open a hundred more connections to each sender, all under one name.
+// They replace each other, so that handshakes are all that the link has room for.
 func shakeHands(r *rig) {
 	for _, p := range r.receivers {
 		p.with(func() {

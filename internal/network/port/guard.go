@@ -119,12 +119,12 @@ type caller struct{ trust.Identity }
 
 func (caller) AuthType() string { return "tls" }
 
-// answered tells gRPC the outcome of the handshake that the port has made already.
-type answered struct {
+// handshaken tells gRPC the outcome of the handshake that the port has made already.
+type handshaken struct {
 	credentials.TransportCredentials
 }
 
-func (answered) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if secured, ok := conn.(gathering); ok {
 		state := secured.ConnectionState()
 		return conn, caller{trust.Caller(&state)}, nil

@@ -86,7 +86,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		health:   health.NewServer(),
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
-	p.GRPC = grpc.NewServer(append(options, grpc.Creds(answered{insecure.NewCredentials()}), grpc.InTapHandle(p.enter))...)
+	p.GRPC = grpc.NewServer(append(options, grpc.Creds(handshaken{insecure.NewCredentials()}), grpc.InTapHandle(p.enter))...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.HTTP.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
 	p.HTTP.HandleFunc("GET /readyz", p.serveReady)
