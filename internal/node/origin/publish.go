@@ -98,13 +98,13 @@ func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error)
 	given := request.Stamp
 	stamp := ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
 	if request.Rows == nil {
-		return ledger.Open(time.Now(), stamp)
+		return ledger.OpenEntry(time.Now(), stamp)
 	}
 	b, err := o.batch(request.Rows)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Publish(time.Now(), stamp, b, o.shape, int(request.Group))
+	return ledger.PublishEntry(time.Now(), stamp, b, o.shape, int(request.Group))
 }
 
 func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {

@@ -69,7 +69,7 @@ func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*fre
 	if !table.Retired {
 		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
 	}
-	entry, err := ledger.DropTable(time.Now(), table.ID())
+	entry, err := ledger.DropEntry(time.Now(), table.ID())
 	done := make(chan outcome, 1)
 	if err == nil {
 		err = o.propose(ctx, int(request.Group), entry, func(version uint64, err error) { done <- outcome{version, err} })

@@ -47,7 +47,8 @@ type group struct {
 	comparison
 }
 
-// charter opens a member's share of the log. With a zero ID it records that the member is gone.
+// charter is the first record of a member in the log: its id, and the entry and roster
+// that it starts from. With a zero ID it records that the member is gone.
 type charter struct {
 	ID     uint64
 	Base   position

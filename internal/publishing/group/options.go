@@ -2,7 +2,11 @@
 //
 // It is the protocol alone, with no socket, goroutine or clock. A [Node] is told
 // the time and what arrives, and hands slow work to a [World]; a process and the
-// simulation differ only in that World. Consensus is go.etcd.io/raft's. Around it:
+// simulation differ only in that World.
+//
+// A group has three seats, which its roster gives to nodes. A node fills its seat with a
+// member: one Raft id, and its log. drive.go carries out what Raft asks of a member, and
+// apply.go hands what is committed to a [Machine]. Consensus is go.etcd.io/raft's. Around it:
 //
 //   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
 //     until others have told it what it may have forgotten.

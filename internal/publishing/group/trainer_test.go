@@ -80,9 +80,9 @@ func (t *trainer) arrive(p *process, r *request, stamp ledger.Stamp) {
 		return
 	}
 	p.after(0, func() {
-		entry, err := ledger.Open(p.wall(), stamp)
+		entry, err := ledger.OpenEntry(p.wall(), stamp)
 		if r.Sequence > 0 {
-			entry, err = ledger.Publish(p.wall(), stamp, r.rows, t.shape, t.group)
+			entry, err = ledger.PublishEntry(p.wall(), stamp, r.rows, t.shape, t.group)
 		}
 		if err != nil {
 			t.violate("a good request was refused: %v", err)

@@ -79,16 +79,18 @@ func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error
 	return append(entry, s.Writer...), err
 }
 
-// Open returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
-func Open(wall time.Time, stamp Stamp) ([]byte, error) { return stamp.begin(kindOpen, wall, head{}, 0) }
+// OpenEntry returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
+func OpenEntry(wall time.Time, stamp Stamp) ([]byte, error) {
+	return stamp.begin(kindOpen, wall, head{}, 0)
+}
 
-// DropTable returns the entry that deletes all of a table's rows in a group.
-func DropTable(wall time.Time, table row.Table) ([]byte, error) {
+// DropEntry returns the entry that deletes all of a table's rows in a group.
+func DropEntry(wall time.Time, table row.Table) ([]byte, error) {
 	return Stamp{}.begin(kindDrop, wall, head{Table: table}, 0)
 }
 
-// Publish checks a batch, and returns the entry that publishes it in a group.
-func Publish(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
+// PublishEntry checks a batch, and returns the entry that publishes it in a group.
+func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
 	if err := b.CheckSize(); err != nil {
 		return nil, err
 	}

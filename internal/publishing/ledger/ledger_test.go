@@ -38,9 +38,9 @@ func newFixture(t testing.TB) fixture {
 
 // entry sets row 1 to a value, or with a zero sequence opens the writer.
 func (f fixture) entry(stamp Stamp, value byte) []byte {
-	entry, err := Open(noon, stamp)
+	entry, err := OpenEntry(noon, stamp)
 	if stamp.Sequence > 0 {
-		entry, err = Publish(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{value, 0, 0, 0}}, shape, 0)
+		entry, err = PublishEntry(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{value, 0, 0, 0}}, shape, 0)
 	}
 	if err != nil {
 		f.t.Fatal(err)
@@ -174,7 +174,7 @@ func FuzzPublish(f *testing.F) {
 		for _, top := range importance {
 			b.Importance = append(b.Importance, math.Float32frombits(uint32(top)*0x01010101))
 		}
-		entry, err := Publish(noon, Stamp{}, b, shape, 0)
+		entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
 		if err != nil || !b.Table.Valid() {
 			return
 		}
