@@ -131,7 +131,8 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 		return well[l.turn%len(well)]
 	}
 	for i, host := range before {
-		if slices.Contains(l.unreachable, host) && slices.Index(before, host) == i && !slices.Contains(before[i+1:], host) {
+		askedOnce := slices.Index(before, host) == i && !slices.Contains(before[i+1:], host)
+		if askedOnce && slices.Contains(l.unreachable, host) {
 			return host
 		}
 	}
@@ -149,7 +150,7 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	l.waiting = append(l.waiting, r)
 	table, finished := l.rows.Table, l.finished
 	go func() {
-		if slices.Index(r.asked, r.host()) == len(r.asked)-1 {
+		if firstTry := slices.Index(r.asked, r.host()) == len(r.asked)-1; firstTry {
 			r.answer, r.err = lookUp(ctx, r.host().connection, table, ids)
 		} else {
 			r.answer, r.err = r.host().lookUpAfresh(ctx, table, ids)

@@ -20,8 +20,8 @@ const (
 	answerOverhead = 512
 )
 
-// begin returns room for an answer's values, with capacity for its other fields.
-func begin(ctx context.Context, rows, valueBytes int) ([]byte, error) {
+// answerBuffer returns room for an answer's values, with capacity for its other fields.
+func answerBuffer(ctx context.Context, rows, valueBytes int) ([]byte, error) {
 	// A wide row or a layer is as much work as a row for each kilobyte.
 	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), valueBytes+rows*rowOverhead+answerOverhead)
 	if err != nil {

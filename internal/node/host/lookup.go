@@ -113,7 +113,7 @@ func (b *batch) fill(held *shard, table row.Table, ids []uint64) (outside uint64
 
 func (b *batch) readRows(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	width := table.Width()
-	if response.Values, err = begin(ctx, len(b.keys), width*len(b.keys)); err != nil {
+	if response.Values, err = answerBuffer(ctx, len(b.keys), width*len(b.keys)); err != nil {
 		return err
 	}
 	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
@@ -138,17 +138,17 @@ func (b *batch) readLayers(ctx context.Context, table row.Table, response *fresh
 		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
 			size, freshetv1.MaxLookupBytes)
 	}
-	response.Values, err = join(ctx, layers)
+	response.Values, err = joinLayers(ctx, layers)
 	return err
 }
 
-// join copies layers into an answer's buffer.
-func join(ctx context.Context, layers [][]byte) ([]byte, error) {
+// joinLayers copies layers into an answer's buffer.
+func joinLayers(ctx context.Context, layers [][]byte) ([]byte, error) {
 	size := 0
 	for _, layer := range layers {
 		size += len(layer)
 	}
-	values, err := begin(ctx, len(layers), size)
+	values, err := answerBuffer(ctx, len(layers), size)
 	if err != nil {
 		return nil, err
 	}

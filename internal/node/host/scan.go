@@ -63,7 +63,7 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 	limit := 1 // a single layer can fill an answer
 	if !table.Dense() {
 		limit = min(cmp.Or(int(request.PageSize), pageBytes/table.Width()), mostRows(table))
-		if page.Values, err = begin(ctx, limit, limit*table.Width()); err != nil {
+		if page.Values, err = answerBuffer(ctx, limit, limit*table.Width()); err != nil {
 			return nil, err
 		}
 		page.Values = page.Values[:0]
@@ -80,7 +80,7 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 		}
 	})
 	if err == nil && layers != nil {
-		page.Values, err = join(ctx, layers)
+		page.Values, err = joinLayers(ctx, layers)
 	}
 	switch {
 	case err != nil:
