@@ -35,8 +35,9 @@ type outbound struct {
 	feed   *feed.Feed
 	sender *feed.Sender // nil once closed
 	region *regionFeed  // nil inside a site
-	// claimed is the frontier with which the receiver subscribed.
-	claimed row.Version
+	// claimed is the frontier with which the receiver subscribed, and preferred whether it asked to displace its sibling.
+	claimed   row.Version
+	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
 
@@ -68,8 +69,8 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 	if old := c.outboundTo(s.peer); old != nil {
 		c.closeOutbound(old, keepForSibling)
 	}
-	out := &outbound{session: s, claimed: row.Version(request.Frontier)}
-	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request) || !c.attachFeed(out, request.Preferred) {
+	out := &outbound{session: s, claimed: row.Version(request.Frontier), preferred: request.Preferred}
+	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request) || !c.attachFeed(out) {
 		s.post(endMessage())
 		return
 	}
@@ -84,7 +85,7 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 }
 
 // attachFeed finds a session its feed. It fails if the region's other relay has that.
-func (c *Copy) attachFeed(out *outbound, preferred bool) bool {
+func (c *Copy) attachFeed(out *outbound) bool {
 	remote := out.peer.remote
 	if remote.Site == c.options.Self.Site {
 		out.feed = c.partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
@@ -92,7 +93,8 @@ func (c *Copy) attachFeed(out *outbound, preferred bool) bool {
 	}
 	region := c.regionFor(remote.Site, out.claimed)
 	if rival := region.session; rival != nil {
-		if !preferred && rival.peer.remote.Name != remote.Name {
+		// While their files differ both may claim to be preferred, and would displace each other for ever.
+		if (!out.preferred || rival.preferred) && rival.peer.remote.Name != remote.Name {
 			return false
 		}
 		c.end(rival)

@@ -206,7 +206,12 @@ func (c *Copy) shouldImport(now time.Duration, peers []*Peer, able bool) bool {
 	}
 	vacant := able && (sibling == nil || !sibling.offered().imports(c.id))
 	if vacant && sibling != nil {
-		return c.standIn.follow(now, true, handover)
+		wait := handover
+		// While their files differ neither may be preferred. In step, they would stand in and give way for ever.
+		if c.options.Self.Name > sibling.remote.Name {
+			wait += handover / 2
+		}
+		return c.standIn.follow(now, true, wait)
 	}
 	return c.standIn.follow(now, vacant, 0)
 }
