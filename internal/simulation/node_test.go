@@ -29,6 +29,8 @@ type node struct {
 		version row.Version
 		since   time.Duration
 	}
+	// swapped is 1 if the node's file lists its region's relays in the other order.
+	swapped int
 	member
 	holding holding
 }
@@ -50,7 +52,8 @@ func (w *world) start(n *node) {
 	options.Self, options.Log = n.Identity, w.logger(n)
 	options.Route = func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }
 	options.Relays = func(p partition.ID) []string {
-		return []string{fmt.Sprintf("%s-relay-%d", n.Site, p%2), fmt.Sprintf("%s-relay-%d", n.Site, (p+1)%2)}
+		first := (int(p) + n.swapped) % 2
+		return []string{fmt.Sprintf("%s-relay-%d", n.Site, first), fmt.Sprintf("%s-relay-%d", n.Site, 1-first)}
 	}
 	if n.Role == replica.Origin {
 		options.Regions = w.regions

@@ -13,6 +13,10 @@ var (
 )
 
 func TestFaults(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) { runFaults(t, seed) })
+}
+
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	first, last := uint64(1), *seeds
 	if *replay != 0 {
 		first, last = *replay, *replay
@@ -20,7 +24,7 @@ func TestFaults(t *testing.T) {
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runFaults(t, seed)
+			test(t, seed)
 		})
 	}
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -137,13 +136,6 @@ func (w *world) logf(format string, args ...any) {
 func (w *world) fatalf(format string, args ...any) {
 	w.t.Helper()
 	w.t.Fatalf("at %v: %s", w.now, fmt.Sprintf(format, args...))
-}
-
-func (w *world) logger(n *node) *slog.Logger {
-	if !w.trace {
-		return nil
-	}
-	return slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("node", n.Name)
 }
 
 func (w *world) withRole(roles ...replica.Role) []*node {

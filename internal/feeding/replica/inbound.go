@@ -25,6 +25,11 @@ func (c *Copy) inboundFrom(peer *Peer) *inbound {
 	return first(c.inbound, func(in *inbound) bool { return in.peer == peer })
 }
 
+// importSession returns the session with another site, of which there is at most one.
+func (c *Copy) importSession() *inbound {
+	return first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+}
+
 // subscribe asks a peer for this partition, unless it has been asked already or just now.
 func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	if retryAt, tried := c.retryAt[peer]; tried && now < retryAt || c.inboundFrom(peer) != nil || peer.closed.Load() {
@@ -116,7 +121,18 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 	case c.partition.Changed != changed:
 		c.notifyAll()
 	}
+	if c.partition.Changed != changed {
+		c.dropMisled(in)
+	}
 	return nil
+}
+
+// dropMisled follows a change that one session made to the rows. Another site codes against what it
+// believes us to hold, and saw nothing of that change, so its session ends before its next block is read.
+func (c *Copy) dropMisled(writer *inbound) {
+	if in := c.importSession(); in != nil && in != writer && in.receiver.Started() {
+		c.unsubscribe(in)
+	}
 }
 
 func (c *Copy) dropShunned() {

@@ -82,7 +82,7 @@ func (c *Copy) reportLookups(now time.Duration) {
 
 // recallLookups tells a new source what the region has read, on part of the way back.
 func (c *Copy) recallLookups(now time.Duration) {
-	in := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+	in := c.importSession()
 	if in == nil || now < c.nextRecall || in.peer.reportRate() == 0 {
 		return
 	}

@@ -117,7 +117,7 @@ func (c *Copy) fillingLocally(now time.Duration, current *inbound) bool {
 // chooseImport keeps one session with another site, if this relay is the region's importer.
 func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	offers := func(peer *Peer) bool { return !peer.local() && peer.offered().feeds.has(c.id) }
-	current := first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+	current := c.importSession()
 	view := route.View{
 		Age: c.roughAge(now), Source: c.route.value, Stalling: c.stalling, Diverted: c.divertedTo,
 		CatchingUp: c.importing && (current == nil || !current.receiver.Drained),

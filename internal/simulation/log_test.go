@@ -1,0 +1,28 @@
+package simulation
+
+import (
+	"bytes"
+	"log/slog"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+)
+
+func (w *world) logger(n *node) *slog.Logger {
+	return slog.New(slog.NewTextHandler(nodeLog{w, n}, nil))
+}
+
+// nodeLog reads what a node logs. A block that fails its checksum only makes a feed begin again, which no other check
+// would see. But the checksum is the last defence against a wrong value, so nothing but planted rows may put it to work.
+type nodeLog struct {
+	world *world
+	node  *node
+}
+
+func (l nodeLog) Write(line []byte) (int, error) {
+	w := l.world
+	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
+	if w.unchecked == nil && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
+		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
+	}
+	return len(line), nil
+}
