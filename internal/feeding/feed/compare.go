@@ -143,10 +143,8 @@ func (c *comparison) answer(now time.Duration, f *Feed, table *rowset.Table, rep
 // reconcile walks our rows of a range beside the receiver's, and returns the rest of the listing.
 func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, keys row.Range, listing []holding, found *findings) []holding {
 	onlyTheirs := func() {
-		if theirs := listing[0]; !theirs.deleted && theirs.version <= f.partition.Rows.Frontier {
-			found.gone = append(found.gone, uint64(theirs.key))
-		} else if !theirs.deleted {
-			f.strangers = max(f.strangers, theirs.version)
+		if f.stranger(table, listing[0]) {
+			found.gone = append(found.gone, uint64(listing[0].key))
 		}
 		listing = listing[1:]
 	}
@@ -171,6 +169,18 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 		onlyTheirs()
 	}
 	return listing
+}
+
+// stranger takes note of a row that only the receiver has. It reports whether that row no longer exists.
+func (f *Feed) stranger(table *rowset.Table, theirs holding) (gone bool) {
+	if theirs.version <= f.partition.Rows.Frontier {
+		return !theirs.deleted
+	}
+	f.noteAhead(rowName{table.Number, theirs.key}, theirs.version)
+	if !theirs.deleted {
+		f.strangers = max(f.strangers, theirs.version)
+	}
+	return false
 }
 
 // correct brings the belief about one row in line with what the receiver

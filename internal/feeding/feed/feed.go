@@ -32,9 +32,9 @@ type Feed struct {
 	eager  bool
 	// escorted: the session is in the convoy.
 	escorted bool
-	// ahead is the rows of which the receiver has a newer version than we do.
+	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
 	// Our value is no base for those.
-	ahead map[priority.Ref]row.Version
+	ahead map[rowName]row.Version
 	// claimed is the frontier with which the receiver last subscribed. No comparison looks
 	// below it, so until ours has reached it, we do not know the receiver's older rows.
 	claimed row.Version
@@ -45,6 +45,12 @@ type Feed struct {
 	// deliveries is what the next note will say; see TakeDeliveries.
 	deliveries []byte
 	noted      bool
+}
+
+// rowName names a row that may have no slot yet.
+type rowName struct {
+	table uint32
+	key   row.Key
 }
 
 // Options says how a feed sends.
@@ -165,11 +171,8 @@ func (f *Feed) forget(ref priority.Ref) {
 func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor row.Version) {
 	f.forget(ref)
 	current := f.partition.row(ref)
-	if held.version > current.Version && f.delta {
-		if f.ahead == nil {
-			f.ahead = map[priority.Ref]row.Version{}
-		}
-		f.ahead[ref] = held.version
+	if held.version > current.Version {
+		f.noteAhead(rowName{ref.Table, current.Key}, held.version)
 	}
 	floor = max(floor, held.version)
 	if floor >= current.Version {
@@ -182,6 +185,16 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	// A floor above held rests on this receiver's frontier. Recording it as held
 	// makes a receiver with a lower one differ in its comparison, and lose it.
 	f.enter(now, lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
+}
+
+func (f *Feed) noteAhead(name rowName, version row.Version) {
+	if !f.delta {
+		return
+	}
+	if f.ahead == nil {
+		f.ahead = map[rowName]row.Version{}
+	}
+	f.ahead[name] = version
 }
 
 // enter adds and queues a row that has no base.

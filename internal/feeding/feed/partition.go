@@ -131,7 +131,7 @@ func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row
 		ref := refOf(table, slot)
 		for _, feed := range p.feeds {
 			feed.forget(ref)
-			delete(feed.ahead, ref)
+			delete(feed.ahead, rowName{table.Number, r.Key})
 		}
 		p.Rows.Horizon = max(p.Rows.Horizon, r.Version)
 		table.Remove(slot)

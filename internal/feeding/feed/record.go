@@ -23,9 +23,10 @@ func (f *Feed) record(c *change) {
 	if f.escorted {
 		return
 	}
-	ahead, isAhead := f.ahead[c.ref]
+	name := rowName{c.ref.Table, c.new.Key}
+	ahead, isAhead := f.ahead[name]
 	if isAhead && ahead <= c.new.Version {
-		delete(f.ahead, c.ref)
+		delete(f.ahead, name)
 	}
 	if f == c.From || max(ahead, f.claimed) >= c.new.Version {
 		f.forget(c.ref)

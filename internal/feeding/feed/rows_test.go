@@ -148,3 +148,16 @@ func TestARowThatWasSentIsNotDatedFromARelaysOldFrontier(t *testing.T) {
 		t.Errorf("%d rows are dated from the frontier, and %d may have changed since then unseen", overdue, deltaRows)
 	}
 }
+
+func TestARowThatReachedTheReceiverFirstIsNotCodedAgainstOurOlderValue(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.to, 0, 3, 0.1) // from another sender, which is ahead of us
+	send := p.open()
+	send()
+	p.train(p.from, 0, 2, 0.1)
+	if got := send(); got > 0 {
+		t.Errorf("a row that the receiver has took %.1f bytes", got)
+	}
+	p.train(p.from, 0, 4, 0.001)
+	send()
+}
