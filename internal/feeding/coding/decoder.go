@@ -13,6 +13,7 @@ import (
 
 // Decoder reads blocks. The zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
+	checksum
 	stack         bitstack.Reader
 	deltas        delta.Decoder
 	kinds         []uint64
@@ -47,12 +48,12 @@ func (d *Decoder) Decode(block []byte, t row.Table, bases Bases) ([]row.Row, err
 	if err != nil {
 		return nil, err
 	}
-	sum := checksum(t)
+	d.checksum = checksum(t)
 	for i := range d.rows {
-		sum.add(&d.rows[i])
+		d.checksum.add(&d.rows[i])
 	}
 	// A wrong base also throws out the number of bits that are popped.
-	if uint32(sum) != binary.LittleEndian.Uint32(block) || d.stack.Height != 8*rawBytes {
+	if uint32(d.checksum) != binary.LittleEndian.Uint32(block) || d.stack.Height != 8*rawBytes {
 		return nil, ErrBase
 	}
 	return d.rows, nil

@@ -19,6 +19,7 @@ type Encoder struct {
 	// it pays only where bytes are scarce.
 	Compress bool
 
+	checksum
 	stack   bitstack.Writer
 	deltas  delta.Encoder
 	changes []*Change
@@ -40,15 +41,16 @@ func (e *Encoder) Append(dst []byte, t row.Table, unordered []Change) []byte {
 	e.stack.PushNumber(uint64(len(changes) - brief))
 	e.stack.PushNumber(uint64(brief))
 
-	start, sum := len(dst), checksum(t)
+	start := len(dst)
+	e.checksum = checksum(t)
 	dst = append(dst, make([]byte, checksumBytes)...)
 	for i := range changes {
-		sum.add(&changes[i].Row)
+		e.checksum.add(&changes[i].Row)
 		if e.kinds[i] == raw {
 			dst = append(dst, changes[i].Value...)
 		}
 	}
-	binary.LittleEndian.PutUint32(dst[start:], uint32(sum))
+	binary.LittleEndian.PutUint32(dst[start:], uint32(e.checksum))
 	return e.stack.Finish(dst)
 }
 

@@ -121,6 +121,9 @@ func (r *Receiver) applyRows(context Context, block *wire.Rows) error {
 	if err != nil {
 		return err
 	}
+	if block.UpperSum != 0 && block.UpperSum != context.Decoder.UpperSum() {
+		return coding.ErrBase
+	}
 	r.apply(context, table, rows, block.Mend)
 	return nil
 }

@@ -93,6 +93,9 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 	scratch.changes, scratch.encoder.Compress = changes, f.delta
 	scratch.block = scratch.encoder.Append(scratch.block[:0], table.ID(), changes)
 	rows := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clone(scratch.block)}
+	if slices.ContainsFunc(chosen, func(entry lack) bool { return entry.base != 0 }) {
+		rows.UpperSum = scratch.encoder.UpperSum()
+	}
 	for _, entry := range chosen {
 		f.delivered(now, entry.ref, scope{}.holding(f.partition.row(entry.ref)))
 	}

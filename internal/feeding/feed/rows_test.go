@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -160,4 +161,25 @@ func TestARowThatReachedTheReceiverFirstIsNotCodedAgainstOurOlderValue(t *testin
 	}
 	p.train(p.from, 0, 4, 0.001)
 	send()
+}
+
+func TestABlockWithBasesMustPassBothHalvesOfItsChecksum(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.from, 0, 1, 0.1)
+	p.session(1)
+	p.train(p.from, 0, 2, 0.001)
+	message := p.feed.sender.Next(0, Pace{Bytes: 1 << 10, BytesPerSecond: math.Inf(1)}, new(Scratch), nil)[0]
+	rows, receiver := message.GetRows(), Receiver{partition: p.to, started: true}
+	if rows.UpperSum == 0 {
+		t.Fatal("the block came with only half of its checksum")
+	}
+	rows.UpperSum++ // what a wrong base looks like when the lower half matches by chance
+	before := p.to.Changed
+	if _, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message); !errors.Is(err, coding.ErrBase) || p.to.Changed != before {
+		t.Errorf("with a wrong upper half, %d bytes were written: %v", p.to.Changed-before, err)
+	}
+	rows.UpperSum = 0
+	if _, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message); err != nil {
+		t.Errorf("from an older release: %v", err)
+	}
 }

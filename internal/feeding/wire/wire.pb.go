@@ -1186,8 +1186,10 @@ type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	// See package coding.
-	Block         []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	Mend          *Mend  `protobuf:"bytes,3,opt,name=mend,proto3" json:"mend,omitempty"`
+	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Mend  *Mend  `protobuf:"bytes,3,opt,name=mend,proto3" json:"mend,omitempty"`
+	// The upper half of the block's checksum. It is zero if the block has no bases, or comes from an older release.
+	UpperSum      uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1243,13 @@ func (x *Rows) GetMend() *Mend {
 		return x.Mend
 	}
 	return nil
+}
+
+func (x *Rows) GetUpperSum() uint32 {
+	if x != nil {
+		return x.UpperSum
+	}
+	return 0
 }
 
 // Piece is the next part of a dense layer. A layer of no size is deleted.
@@ -2056,11 +2065,12 @@ const file_wire_proto_rawDesc = "" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
 	"\x06values\x18\b \x03(\x06R\x06values\"/\n" +
 	"\x04Mend\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"Z\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"w\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12&\n" +
-	"\x04mend\x18\x03 \x01(\v2\x12.freshet.wire.MendR\x04mend\"\xcd\x01\n" +
+	"\x04mend\x18\x03 \x01(\v2\x12.freshet.wire.MendR\x04mend\x12\x1b\n" +
+	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\"\xcd\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
