@@ -1019,8 +1019,11 @@ type Audit struct {
 	// The rows that differed for no known reason, and were put right.
 	RelayRowsMended uint64 `protobuf:"varint,4,opt,name=relay_rows_mended,json=relayRowsMended,proto3" json:"relay_rows_mended,omitempty"`
 	HostRowsMended  uint64 `protobuf:"varint,5,opt,name=host_rows_mended,json=hostRowsMended,proto3" json:"host_rows_mended,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rows that the relay or its hosts hold in a state that the origin lost in an override. Only publishing them again
+	// puts that right. They are counted at the first copy that has them, and not at those that it feeds.
+	RowsLost      uint64 `protobuf:"varint,6,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
@@ -1084,6 +1087,13 @@ func (x *Audit) GetRelayRowsMended() uint64 {
 func (x *Audit) GetHostRowsMended() uint64 {
 	if x != nil {
 		return x.HostRowsMended
+	}
+	return 0
+}
+
+func (x *Audit) GetRowsLost() uint64 {
+	if x != nil {
+		return x.RowsLost
 	}
 	return 0
 }
@@ -1158,13 +1168,14 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"Divergence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1a\n" +
-	"\boutvoted\x18\x03 \x01(\bR\boutvoted\"\xa5\x01\n" +
+	"\boutvoted\x18\x03 \x01(\bR\boutvoted\"\xc2\x01\n" +
 	"\x05Audit\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12*\n" +
 	"\x11relay_rows_mended\x18\x04 \x01(\x04R\x0frelayRowsMended\x12(\n" +
-	"\x10host_rows_mended\x18\x05 \x01(\x04R\x0ehostRowsMended*\x9e\x01\n" +
+	"\x10host_rows_mended\x18\x05 \x01(\x04R\x0ehostRowsMended\x12\x1b\n" +
+	"\trows_lost\x18\x06 \x01(\x04R\browsLost*\x9e\x01\n" +
 	"\fUnreadyCause\x12\x1d\n" +
 	"\x19UNREADY_CAUSE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12UNREADY_CAUSE_GONE\x10\x01\x12\x17\n" +

@@ -209,7 +209,8 @@ func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, curre
 		return false
 	}
 	if theirs.version > current.Version {
-		return false
+		// If our frontier covers that version, it was lost. The mend will change nothing, but the receiver counts it.
+		return theirs.version <= f.partition.Rows.Frontier
 	}
 	f.delivered(now, ref, scope{}.holding(current))
 	return true

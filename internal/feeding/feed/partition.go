@@ -87,23 +87,30 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 // feeds, whose receivers would ignore it; their own audits follow this one.
 //
 // A sender that is below the horizon may not know that the row was deleted.
-func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) {
+//
+// If we hold a newer state that the sender's frontier covers, the origin has lost that state, in an override.
+// It stays, since a version never goes backward.
+func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) (lost bool) {
 	if senderFrontier < p.Rows.Horizon || r.Version <= table.Dropped {
-		return
+		return false
 	}
 	slot, present := table.Find(r.Key)
 	if !present {
 		if r.Deleted() {
-			return
+			return false
 		}
 		slot = table.Insert(r.Key)
 	}
 	old := table.Row(slot)
-	if old.Version > r.Version || present && bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
-		return
+	if present && bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
+		return false
+	}
+	if old.Version > r.Version {
+		return old.Version <= senderFrontier
 	}
 	p.Mended++
 	p.set(table, slot, r)
+	return false
 }
 
 func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {

@@ -37,6 +37,9 @@ type Receiver struct {
 	// telling says that the sender wants more of the history, from told on.
 	telling bool
 	told    rowset.Cursor
+	// audited says that the last comparison was an audit, and lost is what TakeLost will return.
+	audited bool
+	lost    int
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -81,6 +84,7 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 		if err != nil {
 			return nil, err
 		}
+		r.audited = body.Digests.Scope.GetValues()
 		return differences(table, body.Digests)
 	case *wire.Message_Rows:
 		return nil, r.applyRows(context, body.Rows)
@@ -167,8 +171,8 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 		p.Prefetch(table, keys)
 		for _, each := range batch {
 			p.Merge(table, each, arrival)
-			if mend != nil {
-				p.mend(table, each, row.Version(mend.SenderFrontier))
+			if mend != nil && p.mend(table, each, row.Version(mend.SenderFrontier)) && r.audited {
+				r.lost++
 			}
 		}
 	}
