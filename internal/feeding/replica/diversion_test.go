@@ -34,3 +34,23 @@ func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
 		}
 	}
 }
+
+// A site may look fresher though its rows come from us, as after a restart. The loop
+// comes apart when that site stops offering, and the diversion must not close it again.
+func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
+	p, moves := newPair(t), 0
+	p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+		switch {
+		case view.Diverted != "" && view.Source == "home":
+			moves++
+			return route.Choice{Site: view.Diverted}
+		case moves == 0:
+			return route.Choice{Site: "home", Relief: "west"}
+		}
+		return route.Choice{Site: "home"}
+	}
+	p.run(t, 60, func(encoded []byte) []byte { return encoded })
+	if moves != 1 {
+		t.Errorf("the relay moved %d times to a site that at once stopped offering", moves)
+	}
+}

@@ -133,6 +133,10 @@ func (c *Copy) chooseImport(now time.Duration, peers []*Peer) {
 	if site != view.Source && c.preferred() {
 		c.log.Info("route changed", "from", view.Source, "to", site)
 	}
+	// The site that was moved to may have been taking its rows from us. Going back would close that loop again.
+	if site != view.Source && view.Source == c.divertedTo {
+		c.divertedTo = ""
+	}
 	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now, current))
 	c.divert(now, current, choice.Relief)
 

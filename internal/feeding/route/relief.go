@@ -32,7 +32,7 @@ func (c *chooser) relief() (site string) {
 	}
 	least := math.Inf(1)
 	for _, o := range c.Offers {
-		// Rows that are fresher than ours have not come from us, so this makes no loop.
+		// Rows that are fresher than ours have not come from us, unless we have lost them since. That loop comes apart at MaxHops.
 		usable := o.Site != c.Source && max(o.Age, o.Load.Oldest) < better && (o.Site != c.Origin || c.Egress == 0)
 		if load := float64(o.Load.Partitions+1) / c.share(o.Site); usable && load < least {
 			site, least = o.Site, load
