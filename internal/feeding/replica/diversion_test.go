@@ -49,7 +49,7 @@ func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
 		}
 		return route.Choice{Site: "home"}
 	}
-	p.run(t, 60, func(encoded []byte) []byte { return encoded })
+	p.run(t, 60, untouched)
 	if moves != 1 {
 		t.Errorf("the relay moved %d times to a site that at once stopped offering", moves)
 	}

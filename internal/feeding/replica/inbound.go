@@ -134,6 +134,7 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 // believes us to hold, and saw nothing of that change, so its session ends before its next block is read.
 func (c *Copy) dropMisled(writer *inbound) {
 	if in := c.importSession(); in != nil && in != writer && in.receiver.Started() {
+		c.log.Info("beginning a feed again, since another sender has changed rows", "from", in.peer.remote.Name, "other", writer.peer.remote.Name)
 		c.unsubscribe(in)
 	}
 }
