@@ -72,6 +72,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
+- [A lab that goes first](a-lab-that-goes-first.md)
 - [Entries share appends](sharing-appends.md)
 
 **Bugs**

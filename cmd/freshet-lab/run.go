@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/stage"
 )
@@ -52,6 +53,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	c.override(&s.Setting)
 	debug.SetGCPercent(50) // most of the heap is the model, which is never garbage
+	process.Precede()
 	if c.Out == "" {
 		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
 	}

@@ -63,6 +63,7 @@ func (p *Process) startLocked() error {
 	if err := p.Machine.Start(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.Command[0], err)
 	}
+	follow(command.Process)
 	p.current = &run{command: command, ended: make(chan struct{})}
 	go p.supervise(p.current)
 	return nil

@@ -45,6 +45,9 @@ const ConvergeWithin = time.Hour
 // bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together.
 const bytesPerCore = 320e6
 
+// crowded is the use of the cores from which waiting for them shows in the figures.
+const crowded = 0.8
+
 // crashed is broken by a server that ends unasked.
 const crashed tally.Promise = "crash"
 
@@ -175,13 +178,23 @@ func (s *stage) perform(ctx context.Context) error {
 		})
 	}
 
+	idleBefore, _ := process.Idle()
 	players, playing := errgroup.WithContext(ctx)
 	players.Go(func() error { return s.traffic.Run(playing, s.start, s.Length()) })
 	players.Go(func() error { return s.playFaults(playing) })
 	if err := players.Wait(); err != nil {
 		return err
 	}
+	s.noteCrowding(idleBefore)
 	return s.finish(ctx)
+}
+
+// noteCrowding keeps a starved cluster's figures from passing for its best.
+func (s *stage) noteCrowding(idleBefore time.Duration) {
+	idle, known := process.Idle()
+	if busy := 1 - (idle-idleBefore).Seconds()/time.Since(s.start).Seconds(); known && busy > crowded {
+		s.note("the cores were %.0f%% busy, so the servers waited for them and the figures read worse: lower the size or the speed", 100*busy)
+	}
 }
 
 func (s *stage) finish(ctx context.Context) (err error) {
