@@ -10,12 +10,24 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
 )
+
+// inTurn runs a test's scripts there and then. In parallel they would queue behind
+// every other test, and their cluster would take its share of the cores all that time.
+type inTurn struct{ *testing.T }
+
+func (inTurn) Parallel()     {}
+func (inTurn) Verbose() bool { return testing.Verbose() }
+
+func (t inTurn) Run(name string, script func(testscript.T)) {
+	t.T.Run(name, func(t *testing.T) { script(inTurn{t}) })
+}
 
 // transcripts runs the sessions at a terminal that match a pattern in testdata.
 func transcripts(t *testing.T, pattern string, variables ...string) {
@@ -27,7 +39,7 @@ func transcripts(t *testing.T, pattern string, variables ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	testscript.Run(t, testscript.Params{Files: files, Setup: func(env *testscript.Env) error {
+	testscript.RunT(inTurn{t}, testscript.Params{Files: files, Deadline: time.Now().Add(patience), Setup: func(env *testscript.Env) error {
 		env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
 		env.Setenv("EXAMPLE", example)
 		env.Vars = append(env.Vars, variables...)
