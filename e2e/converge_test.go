@@ -18,12 +18,15 @@ import (
 const tightBudget config.Rate = 400e3
 
 // outrun trains without a pause until every region lacks several steps' worth of rows.
+// Where the machine is too slow for steps to get ahead of the link, it goes on with whole tables.
 func (c cluster) outrun(t *trainer) {
 	c.t.Helper()
+	steps, rows := 25, rowsInBatch
 	c.await(func() error {
-		for range 25 { // enough to change most rows again while they wait
-			c.must(t.step(c.ctx))
+		for range steps { // enough to change most rows again while they wait
+			c.must(t.change(c.ctx, rows))
 		}
+		steps, rows = 3, rowsInTable
 		return c.checkBacklogs(func(rows uint64) bool { return rows > 10*rowsInBatch })
 	})
 }

@@ -62,9 +62,12 @@ func idOf(number int) uint64 {
 }
 
 // step publishes a batch to each table.
-func (t *trainer) step(ctx context.Context) error {
+func (t *trainer) step(ctx context.Context) error { return t.change(ctx, rowsInBatch) }
+
+// change publishes so many rows of each sparse table, and one dense layer.
+func (t *trainer) change(ctx context.Context, count int) error {
 	for _, table := range t.publisher.Tables() {
-		rows, changed, dimension := rowsInTable, rowsInBatch, table.Dimension
+		rows, changed, dimension := rowsInTable, count, table.Dimension
 		if dimension == 0 {
 			rows, changed, dimension = layers, 1, layerWeights+t.random.IntN(100)
 		}
