@@ -62,8 +62,7 @@ type demo struct {
 }
 
 // Run runs the demo, prints a summary and removes all that it made. It fails
-// if a process stops by itself, or if it ran its full duration and some region
-// saw none of the trainer's rows.
+// if a process stops by itself, or if some region sees none of the trainer's rows.
 func Run(ctx context.Context, options Options) error {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", options.Port))
 	if err != nil {
@@ -101,10 +100,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	d.printSummary()
-	if ctx.Err() != nil {
-		return nil
-	}
-	return d.checkFlow()
+	return nil
 }
 
 func (d *demo) setUp(ctx context.Context) error {
@@ -128,7 +124,10 @@ func (d *demo) setUp(ctx context.Context) error {
 		d.readers[region.name] = &meter{}
 		err = errors.Join(err, d.runClient(region.name+"-reader", d.readers[region.name], "demo-reader", d.cluster.Relays[region.name]))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return d.cluster.Await(ctx, d.checkFlow)
 }
 
 func (d *demo) load(ctx context.Context) error {
@@ -168,7 +167,7 @@ func (d *demo) watch(ctx context.Context, listener net.Listener) error {
 
 	var over <-chan time.Time
 	if d.Duration > 0 {
-		over = time.After(d.Duration)
+		over = time.After(d.Duration - time.Since(d.start))
 	}
 	every := 5 * time.Second
 	if d.Terminal {
