@@ -5,10 +5,12 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -28,6 +30,10 @@ import (
 // patience only ends a test that would otherwise hang. No test asserts speed.
 const patience = 4 * time.Minute
 
+// coresForACluster sets how many tests run at once, unless -parallel does.
+// Under the race detector, even an idle cluster takes most of a core.
+const coresForACluster = 4
+
 // binary is the freshet command, with the race detector if the tests have it.
 // plainBinary never has it.
 var binary, plainBinary string
@@ -40,7 +46,8 @@ func TestMain(m *testing.M) {
 		binary, plainBinary = filepath.Join(folder, "freshet"), filepath.Join(folder, "freshet-plain")
 		err = cmp.Or(build(binary, slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})), build(plainBinary, false))
 	}
-	if err != nil {
+	atOnce := max(runtime.GOMAXPROCS(0)/coresForACluster, 1)
+	if err := cmp.Or(err, flag.Set("test.parallel", fmt.Sprint(atOnce))); err != nil {
 		panic(err)
 	}
 	// A node that meets a race exits, and so fails its test.
