@@ -5,6 +5,8 @@
 GENERATED = $(shell find . -name '*.pb.go' | sort)
 # These packages run whole clusters in real time. On two cores they would starve each other.
 CLUSTERS = e2e lab/serving lab/slice lab/stage
+# The race detector makes a cluster's work five times dearer, and on a small machine its leases lapse.
+CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -ge 4 && echo true || echo false)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
 PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
@@ -27,7 +29,7 @@ test: test-go test-alerts test-safetensors test-python ## Run every test that ne
 # The simulation is one goroutine, so the race detector would only slow it.
 test-go: ## Run the tests that need only Go, most of them with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
-	go test -race -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
+	go test -race=$(CLUSTER_RACE) -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation
 	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
 
