@@ -81,3 +81,4 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs found by reviewing the origin](bugs-in-the-origin.md)
 - [Bugs in the operator's tools](bugs-in-the-tools.md)
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
+- [The tests on two cores](tests-on-two-cores.md)
