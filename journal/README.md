@@ -41,6 +41,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Lending a relay's share](lending-a-relays-share.md)
 - [Going round a slow link](slow-links.md)
 - [What a change of sender costs](a-change-of-sender.md)
+- [Blocks that were coded against the wrong base](wrong-bases.md)
 - [Read rates after a failover](read-rates-after-a-failover.md)
 
 **Cost**

@@ -41,11 +41,6 @@ An audit saw this 30 to 54 times a run. In 300 seeds the simulation gave it 35 t
 - **33: the sender was behind its receiver,** as a neighbour is when it takes over from the origin. A comparison looks only above the receiver's frontier. So the sender went on to
   code rows against values that the receiver had long replaced, and to shorten keys without knowing all of the receiver's. It now trusts no base below that frontier until its own has passed it, and
   sends no row that the receiver has.
-- **2: a second sender.** As a region's relays change places, the sibling may pass on a newer row after the comparison. That race stays.
+- **2: a second sender.** As a region's relays change places, the sibling may pass on a newer row after the comparison.
 
-The same 300 seeds, with other changes too, now give it 5 times, all of the second kind.
-
-The price is a new session, but not a new feed: bases and deadlines stay, and the comparison lists only the ranges that differ. Repairing just the block would need the sender to remember what is
-in flight, for an event that `chaos` showed twice in 193 faults.
-
-No wrong row could come of it, short of a block that decodes from a wrong base to its exact length and also passes a 32-bit checksum of its keys, versions and values.
+The same 300 seeds, with other changes too, then gave it 5 times, all of the second kind. That race was [removed later](wrong-bases.md).

@@ -22,6 +22,9 @@
 // the comparison finds. An audit is the same comparison over all rows and
 // their values. Whatever else goes wrong, the remedy is a new session.
 //
+// The belief stays true only while no one else changes the receiver's rows. Bases rest on it,
+// so the receiver must end a session that has them when another session writes.
+//
 // Receivers that are level lack the same rows, so their sessions may share one Feed (convoy.go).
 //
 // Nothing here locks, reads a clock or touches a socket.
