@@ -33,7 +33,13 @@ So it now has 64 bits, for blocks that have bases. The upper half goes in a fiel
 and so no rolling upgrade. A copy begins at most five sessions a second with its sender, and each ends at its first mismatch. So even 10,000 copies that did nothing else for ten years
 would pass a wrong block with a chance of about two in a million.
 
-DIRECT
+| mean staleness of `direct` at 64 MB, with one region and one seed | s |
+|---|---|
+| before | 23.45, 23.46 |
+| **64 bits** | 23.64, 23.50 |
+| 64 bits only once a copy has had a mismatch, which here sends the same bytes as before | 23.65 |
+
+So runs differ by as much as the bytes could cost, and we kept the simpler and stronger one. Three runs with four regions were void for want of CPU.
 
 **Not kept.** We had the sender remember lost versions from one session to the next. Mismatches after an override were 287 with that, and 245 to 385 in four runs without.
 
