@@ -6,7 +6,7 @@ GENERATED = $(shell find . -name '*.pb.go' | sort)
 # These packages run whole clusters in real time. On two cores they would starve each other.
 CLUSTERS = e2e lab/serving lab/slice lab/stage
 # The race detector makes a cluster's work five times dearer, and on a small machine its leases lapse.
-CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -ge 4 && echo true || echo false)
+CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -lt 4 && echo false || echo true)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
 PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
