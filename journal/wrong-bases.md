@@ -17,7 +17,7 @@ That lasts a moment when they change places, and as long as their files differ.
 | Stop listening to the sibling while importing | Each break in the import would need a new comparison with the sibling, and the relays would change places meanwhile. Not built. |
 | **End the import when any other session changes a row** | A few lines, and exact. It can only happen while rows are arriving by the other way, so the region is still fed. |
 
-The same audit scenario then logged no mismatch, where it had logged 44.
+The same audit scenario then logged no mismatch in two runs, where it had logged 44. The price is more new sessions: 205 in the run that counted them, since any change now ends one.
 
 ## 2. A row that reached the receiver first
 
@@ -48,6 +48,8 @@ So runs differ by as much as the bytes could cost, and we kept the simpler and s
 It said that all was well. It deleted the rows that the origin never had, and passed over those that a region held in a newer version.
 A sender whose frontier covers a version that it lacks now sends its own row as a mend. The receiver cannot go back, so it counts the row, and `verify` fails and says what to do.
 The origin could publish its older value again by itself, but that would overwrite an acknowledged row with a staler one. The trainer has the right one.
+
+**Not mended.** Once the tombstone of a lost delete has expired, the row looks like one that went missing, and an audit puts it back under its older version.
 
 ## Two ways to be fed nothing, found on the way
 
