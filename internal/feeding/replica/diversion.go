@@ -35,6 +35,23 @@ type diversion struct {
 	senderSince time.Duration
 }
 
+// breaks is the past of the connections to one node.
+type breaks struct{ last, flappingUntil time.Duration }
+
+// noteBreak takes a node whose connection breaks twice within a target to be flapping. The caller holds the node's lock.
+func (p *Peer) noteBreak() {
+	if p.local() {
+		return
+	}
+	at, target := max(p.opened, time.Duration(p.heard.Load())), p.node.options.Target
+	past, brokeBefore := p.node.breaks[p.remote.Name]
+	if brokeBefore && at-past.last < target {
+		past.flappingUntil = at + divertFor.of(target)
+	}
+	past.last = at
+	p.node.breaks[p.remote.Name] = past
+}
+
 // loads is what a relay imports, by the name of each sending node and site.
 type loads struct {
 	nodes, sites map[string]route.Load

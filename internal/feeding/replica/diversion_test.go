@@ -54,3 +54,28 @@ func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
 		t.Errorf("the relay moved %d times to a site that at once stopped offering", moves)
 	}
 }
+
+func TestASenderFlapsIfItsConnectionBreaksTwiceWithinATarget(t *testing.T) {
+	p, flapping := newPair(t), false
+	p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+		flapping = slices.ContainsFunc(view.Offers, func(o route.Offer) bool { return o.Flapping })
+		return route.Choice{Site: "home"}
+	}
+	reconnect := func() {
+		p.toRelay.Close()
+		p.toOrigin.Close()
+		p.toRelay, p.toOrigin = p.origin.Connect(p.now, p.relay.options.Self, func() {}), p.relay.Connect(p.now, p.origin.options.Self, func() {})
+	}
+	for i, step := range []struct {
+		breaks  bool
+		seconds int
+		want    bool
+	}{{false, 5, false}, {true, 70, false}, {true, 10, false}, {true, 170, true}, {false, 20, false}} {
+		if step.breaks {
+			reconnect()
+		}
+		if p.run(t, step.seconds, untouched); flapping != step.want {
+			t.Errorf("after step %d, flapping is %t", i, flapping)
+		}
+	}
+}

@@ -100,6 +100,7 @@ type Node struct {
 	peers   []*Peer
 	report  []byte
 	weights map[row.Table]float64
+	breaks  map[string]breaks // by the nodes of other sites
 	lending
 	senders
 }
@@ -110,7 +111,7 @@ func New(options Options) *Node {
 	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&offer{})
-	n.traffic.slowUntil = map[string]time.Duration{}
+	n.traffic.slowUntil, n.breaks = map[string]time.Duration{}, map[string]breaks{}
 	return n
 }
 

@@ -29,10 +29,12 @@ type Peer struct {
 	opened time.Duration
 	// Nothing is sent before quietUntil.
 	quietUntil time.Duration
-	closed     atomic.Bool
-	offer      atomic.Pointer[offer] // the remote's
-	senders    atomic.Uint32         // the remote's count of this site
-	heard      atomic.Int64          // when its last frame came
+	// flappingUntil is when the breaks of earlier connections to the remote are forgiven.
+	flappingUntil time.Duration
+	closed        atomic.Bool
+	offer         atomic.Pointer[offer] // the remote's
+	senders       atomic.Uint32         // the remote's count of this site
+	heard         atomic.Int64          // when its last frame came
 
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
@@ -70,6 +72,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	if n.isUnlisted(remote) {
 		p.quietUntil = now + notice
 	}
+	p.flappingUntil = n.breaks[remote.Name].flappingUntil
 	// Newest first: of two connections to one node, the older is probably dead.
 	n.setPeers(append([]*Peer{p}, n.peers...))
 	n.mu.Unlock()
@@ -82,6 +85,7 @@ func (p *Peer) Close() {
 	p.closed.Store(true)
 	p.node.mu.Lock()
 	p.node.setPeers(without(slices.Clone(p.node.peers), p))
+	p.noteBreak()
 	p.node.mu.Unlock()
 	for c := range p.node.held {
 		c.disconnect(p)

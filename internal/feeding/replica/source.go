@@ -179,7 +179,7 @@ func (c *Copy) offerBy(now time.Duration, peer *Peer) route.Offer {
 	age := time.Duration(at(offer.ages, c.id)) * (c.options.Target / agesPerTarget)
 	return route.Offer{
 		Site: peer.remote.Site, Hops: int(at(offer.hops, c.id)), Age: age,
-		Silence: peer.silence(now), Load: c.node.traffic.loadOf(now, peer.remote),
+		Silence: peer.silence(now), Flapping: now < peer.flappingUntil, Load: c.node.traffic.loadOf(now, peer.remote),
 	}
 }
 

@@ -33,7 +33,9 @@ type Offer struct {
 	Age  time.Duration // of its frontier, roughly
 	// Silence is the time since the site was last heard.
 	Silence time.Duration
-	Load    Load
+	// Flapping says that connections to the sender have lately kept breaking.
+	Flapping bool
+	Load     Load
 }
 
 // View is what a relay knows about one partition.
@@ -62,8 +64,10 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
 	c.passOverSilent()
+	relief := c.relief()
+	c.passOverFlapping()
 	site := c.best()
-	return Choice{Site: site, Wait: c.wait(site), Relief: c.relief()}
+	return Choice{Site: site, Wait: c.wait(site), Relief: relief}
 }
 
 type chooser struct {
@@ -88,6 +92,17 @@ func (c *chooser) passOverSilent() {
 	offered := c.offers(c.Source)
 	if c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent); offered && !c.offers(c.Source) {
 		c.waited = hush
+	}
+}
+
+// passOverFlapping keeps a partition from going back to a link that is so slow that it breaks under load,
+// and seems sound once it is idle. A source in use is never passed over: if the origin itself were
+// flapping, regions would then leave it for each other. Nor is a shared egress asked for a second copy.
+func (c *chooser) passOverFlapping() {
+	sound := func(o Offer) bool { return !o.Flapping && (o.Site == c.Origin || c.firstHand(o)) }
+	avoided := func(o Offer) bool { return o.Flapping && o.Site != c.Source && o.Site != c.Diverted }
+	if c.Egress == 0 && slices.ContainsFunc(c.Offers, avoided) && slices.ContainsFunc(c.Offers, sound) {
+		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), avoided)
 	}
 }
 

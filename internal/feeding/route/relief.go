@@ -21,8 +21,9 @@ type Load struct {
 // age tells only three states apart: the link keeps up, has a backlog, or is late.
 func (c *chooser) relief() (site string) {
 	var better time.Duration
+	stalled := c.Age > c.Target*13/12 && c.Stalling
 	switch {
-	case c.Age > c.Target*13/12 && c.Stalling: // if it is only late, a move to a full link loses more than it gains
+	case stalled: // if it is only late, a move to a full link loses more than it gains
 		// A sound link that is full hovers about the target. So the later we are, the less we ask of one.
 		better = c.Age - c.Target/12
 	case c.backlogged() && c.Diverted == "": // one that has just moved has a backlog wherever it is
@@ -33,7 +34,7 @@ func (c *chooser) relief() (site string) {
 	least := math.Inf(1)
 	for _, o := range c.Offers {
 		// Rows that are fresher than ours have not come from us, unless we have lost them since. That loop comes apart at MaxHops.
-		usable := o.Site != c.Source && max(o.Age, o.Load.Oldest) < better && (o.Site != c.Origin || c.Egress == 0)
+		usable := o.Site != c.Source && max(o.Age, o.Load.Oldest) < better && (o.Site != c.Origin || c.Egress == 0) && (stalled || !o.Flapping)
 		if load := float64(o.Load.Partitions+1) / c.share(o.Site); usable && load < least {
 			site, least = o.Site, load
 		}

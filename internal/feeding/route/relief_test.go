@@ -77,3 +77,31 @@ func TestASilentNeighbourIsLeftEarlyOnlyWhereThatIsCheap(t *testing.T) {
 		t.Errorf("after a pause of its own: %+v", choice)
 	}
 }
+
+func TestAPartitionDoesNotGoBackToALinkThatKeepsBreaking(t *testing.T) {
+	for name, c := range map[string]struct {
+		egress   float64
+		flapping bool
+		source   string
+		hops     int // of the rows that the stand-in offers
+		back     bool
+	}{
+		"one break is forgiven":            {0, false, "", 1, true},
+		"it stays with the stand-in":       {0, true, "stand-in", 1, false},
+		"or finds it":                      {0, true, "", 1, false},
+		"unless that may be fed from here": {0, true, "stand-in", 2, true},
+		"a source in use is kept":          {0, true, origin, 1, true},
+		"a shared egress keeps its plan":   {1e9, true, "stand-in", 1, true},
+	} {
+		plan := NewPlan(mesh(4, c.egress, even))
+		p, standIns := through(plan)
+		want := map[bool]string{true: origin, false: standIns[0]}[c.back]
+		view := View{Source: c.source, Offers: []Offer{{Site: origin, Flapping: c.flapping}, {Site: standIns[0], Hops: c.hops}}}
+		if c.source == "stand-in" {
+			view.Source = standIns[0]
+		}
+		if got := plan.Choose("r0", p, view).Site; got != want {
+			t.Errorf("%s: it chose %q, want %q", name, got, want)
+		}
+	}
+}
