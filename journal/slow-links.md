@@ -23,6 +23,19 @@ We think that none was, since a sound link that is full hovers about there. Two 
 left a stalest row of 855 s and a mean of 6.8; asking for half of that slack left 826 s and 7.7. We kept the simpler first, which is the one that `lost-relay` and `uneven-mesh` were also run with.
 On a second seed it left 601 s. One run each does not prove the cause, and the margin is still thin.
 
+**That was not the cause.** On cores that were 94% busy the scenario failed again, and this time we followed two partitions through the logs.
+The narrow link was so full that its connections heard nothing for 4 s and broke, eleven times in 80 s. Each time a neighbour stood in. Then the idle link
+connected again, looked sound, and had the partition back within a second. Every return began a comparison, during which a relay does not divert.
+
+So a sender whose connection breaks twice within a target is now *flapping* for three, and no partition goes back to it while a sound first-hand source is on offer.
+A source in use is never left for that: if the origin itself kept breaking, the regions would leave it for each other. A longer timeout was not tried, since it would slow every failover.
+
+| one run each, on the same nine cores | hosts that refused | stalest row | mean |
+|---|---|---|---|
+| before | 4 | 884 s | 29.5 s |
+| after | 0 | 683 s | 5.7 s |
+| after, on a second seed | 0 | 797 s | 10.5 s |
+
 **Wrong on the way.** A partition that had just moved was still old, so it moved again every 12 s, back to the slow link, which looked fast with nothing on it.
 An origin node from which a relay took nothing looked idle while it was feeding the sibling, and in a mesh with no slack the moves to it doubled the mean.
 And in such a mesh, moving a partition that is merely late loses more in bases than it gains.
