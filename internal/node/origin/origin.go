@@ -142,6 +142,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CheckpointBytes: checkpointBytes,
+		LongestRest:     3 * o.watcher.Current().Staleness.Target, // as on relays and hosts
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})

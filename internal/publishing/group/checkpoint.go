@@ -13,7 +13,7 @@ import (
 
 const (
 	// A node with little to write still checkpoints, so that tombstones can go: after
-	// idleRest, or restFactor times as long as the last round took if that is more.
+	// idleRest, or restFactor times as long as the last round took if that is more, up to Options.LongestRest.
 	idleRest   = 30 * time.Second
 	restFactor = 100
 	// overdueFactor times the usual growth, and the node takes no more proposals.
@@ -40,6 +40,10 @@ func (r *rounds) grow(entries []wal.Entry) {
 	}
 }
 
+func (r *rounds) rested(now, longest time.Duration) bool {
+	return now-r.ended > max(idleRest, min(restFactor*(r.ended-r.began), longest))
+}
+
 // roundBytes is the growth at which a round is due. It follows the size of the
 // state, so that checkpoints cost a fixed amount for each byte published.
 func (n *Node) roundBytes() int64 {
@@ -63,8 +67,7 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		}
 		unsaved = unsaved || g.condition.Unsaved > 0
 	}
-	rested := now-r.ended > max(idleRest, restFactor*(r.ended-r.began))
-	if r.running || r.grown < n.roundBytes() && !(unsaved && rested) {
+	if r.running || r.grown < n.roundBytes() && !(unsaved && r.rested(now, n.options.LongestRest)) {
 		return
 	}
 	keep := r.segment

@@ -54,6 +54,8 @@ type Options struct {
 	Log    *slog.Logger
 	// CheckpointBytes is the least growth of the log that calls for checkpoints.
 	CheckpointBytes int64
+	// LongestRest is how long changes may wait for a checkpoint while the log hardly grows.
+	LongestRest time.Duration
 	// CacheBytes is the most of its newest entries that each group keeps in memory.
 	CacheBytes int64
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.

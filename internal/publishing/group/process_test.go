@@ -67,7 +67,7 @@ func (m *machine) start() {
 	m.replicas = append(m.replicas, rows)
 	options := group.Options{
 		Name: m.name, Nodes: m.names, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
-		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
+		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)
