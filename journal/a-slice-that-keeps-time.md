@@ -1,6 +1,6 @@
 # A slice that keeps time
 
-[The 20 GB run](separate-machines.md#the-20-gb-run-failed-on-its-own-instruments) failed because the lab's slices stalled for up to 2.9 s. It has not been repeated.
+[The 20 GB run](separate-machines.md#the-20-gb-run-failed-on-its-own-instruments) failed because the lab's slices stalled for up to 2.9 s. With the changes below it was repeated, and passed: the slices were at most 0.84 s late, and levelled off at about 11 GB.
 
 ## Finding the cause
 

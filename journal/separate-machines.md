@@ -68,4 +68,4 @@ We sized the slices from a rehearsal in which they were 0.13 s late, with a tent
 against the lab's limit of 2. Their five cores were full in bursts, probably the collector's, and the tunnels took one. The first slice passed the limit within 20 minutes.
 We let the run go on, since lateness hides no wrong answer and there was no machine time for a second. We did not raise the limit.
 A slice's memory grows all through a run, and we added swap on the way. The faults were moved 12 minutes earlier than first planned, before the run, to fit the time that we had.
-[The cause has since been removed](a-slice-that-keeps-time.md), but the run has not been repeated.
+Once [the cause was removed](a-slice-that-keeps-time.md), a second run passed with the same limits, and with no missed probe.
