@@ -53,3 +53,9 @@ whose void run had also lost five bystander hosts. It has its 128 MB back, and o
 That compares readings of the wall clock. After the clock is set back it sees no activity, whatever arrives, and closes every connection 30 s later.
 The same code had passed `tangle` twice before, since a probe has to be in flight at that moment. A deadline on each write now does the job, on the monotonic clock.
 It does not drop a client that reads its socket and only withholds HTTP/2 credit; such answers are freed at their calls' deadlines.
+
+## A slow checkpoint kept tombstones
+
+On cores that were 95% busy, `tombstones` ended with 6,220 left. A tombstone goes only once a checkpoint covers it, and an idle origin node rested a hundred times as long as its last round had taken.
+We ran it again and watched the files: the last rounds took 2.1 to 2.7 s, none followed, and 1,209 were left. The scenario waits for 180 s.
+At full size a round takes minutes, so the rest would have been hours. It is now at most three targets, as on relays and hosts, and on equally busy cores none was left.
