@@ -36,6 +36,8 @@ A source in use is never left for that: if the origin itself kept breaking, the 
 | after | 0 | 683 s | 5.7 s |
 | after, on a second seed | 0 | 797 s | 10.5 s |
 
+It may cost a little where nodes really do keep dying: `chaos` in a mesh left 1.3% of lookups late or refused, and 0.9% without it, in one run each.
+
 **Wrong on the way.** A partition that had just moved was still old, so it moved again every 12 s, back to the slow link, which looked fast with nothing on it.
 An origin node from which a relay took nothing looked idle while it was feeding the sibling, and in a mesh with no slack the moves to it doubled the mean.
 And in such a mesh, moving a partition that is merely late loses more in bases than it gains.
