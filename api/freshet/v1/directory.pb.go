@@ -132,6 +132,62 @@ func (Format) EnumDescriptor() ([]byte, []int) {
 	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{1}
 }
 
+// Precision is how a table's grid is chosen.
+type Precision int32
+
+const (
+	Precision_PRECISION_UNSPECIFIED Precision = 0
+	// Weights are only rounded to the table's format.
+	Precision_PRECISION_EXACT Precision = 1
+	// The configuration gives the step.
+	Precision_PRECISION_FIXED Precision = 2
+	// The origin steers the step, to fit the budgets.
+	Precision_PRECISION_AUTO Precision = 3
+)
+
+// Enum value maps for Precision.
+var (
+	Precision_name = map[int32]string{
+		0: "PRECISION_UNSPECIFIED",
+		1: "PRECISION_EXACT",
+		2: "PRECISION_FIXED",
+		3: "PRECISION_AUTO",
+	}
+	Precision_value = map[string]int32{
+		"PRECISION_UNSPECIFIED": 0,
+		"PRECISION_EXACT":       1,
+		"PRECISION_FIXED":       2,
+		"PRECISION_AUTO":        3,
+	}
+)
+
+func (x Precision) Enum() *Precision {
+	p := new(Precision)
+	*p = x
+	return p
+}
+
+func (x Precision) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Precision) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_directory_proto_enumTypes[2].Descriptor()
+}
+
+func (Precision) Type() protoreflect.EnumType {
+	return &file_freshet_v1_directory_proto_enumTypes[2]
+}
+
+func (x Precision) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Precision.Descriptor instead.
+func (Precision) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Spares a relay from listing its hosts, of which there may be thousands.
@@ -335,7 +391,12 @@ type Table struct {
 	// vary in length up to 64 MiB.
 	Dimension uint32 `protobuf:"varint,3,opt,name=dimension,proto3" json:"dimension,omitempty"`
 	// A retired table takes no publishes, and may be dropped. Lookups go on.
-	Retired       bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	// How publishers round the table's rows. Readers need not care.
+	Precision Precision `protobuf:"varint,5,opt,name=precision,proto3,enum=freshet.v1.Precision" json:"precision,omitempty"`
+	// The grid as the origin node that answered knows it; absent on other nodes.
+	// It changes, so publishers follow WatchLeaders, and use this only for a table not yet listed there.
+	Grid          *Grid `protobuf:"bytes,6,opt,name=grid,proto3" json:"grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +459,76 @@ func (x *Table) GetRetired() bool {
 	return false
 }
 
+func (x *Table) GetPrecision() Precision {
+	if x != nil {
+		return x.Precision
+	}
+	return Precision_PRECISION_UNSPECIFIED
+}
+
+func (x *Table) GetGrid() *Grid {
+	if x != nil {
+		return x.Grid
+	}
+	return nil
+}
+
+// Grid is what a publisher rounds a table's weights to. docs/api.md has the rule.
+// The origin accepts any bytes, but rows that ignore the grid cost the links more.
+type Grid struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A power of two, or zero for no rounding. No row gets a coarser step.
+	Step float64 `protobuf:"fixed64,1,opt,name=step,proto3" json:"step,omitempty"`
+	// The share of rows, from 0 up to but not including 1, that get half of step.
+	FinerShare    float64 `protobuf:"fixed64,2,opt,name=finer_share,json=finerShare,proto3" json:"finer_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grid) Reset() {
+	*x = Grid{}
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grid) ProtoMessage() {}
+
+func (x *Grid) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grid.ProtoReflect.Descriptor instead.
+func (*Grid) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Grid) GetStep() float64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Grid) GetFinerShare() float64 {
+	if x != nil {
+		return x.FinerShare
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -409,7 +540,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +552,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +565,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetName() string {
@@ -470,7 +601,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +613,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +626,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Host) GetName() string {
@@ -564,12 +695,18 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	" \x03(\v2\x11.freshet.v1.TableR\x06tables\x12*\n" +
 	"\aorigins\x18\v \x03(\v2\x10.freshet.v1.NodeR\aorigins\x12(\n" +
 	"\x06relays\x18\f \x03(\v2\x10.freshet.v1.NodeR\x06relays\x12&\n" +
-	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\"\x7f\n" +
+	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\"\xda\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.freshet.v1.FormatR\x06format\x12\x1c\n" +
 	"\tdimension\x18\x03 \x01(\rR\tdimension\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\bR\aretired\"4\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\x123\n" +
+	"\tprecision\x18\x05 \x01(\x0e2\x15.freshet.v1.PrecisionR\tprecision\x12$\n" +
+	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\";\n" +
+	"\x04Grid\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
+	"\vfiner_share\x18\x02 \x01(\x01R\n" +
+	"finerShare\"4\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa4\x01\n" +
@@ -593,7 +730,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\vFORMAT_FP32\x10\x01\x12\x0f\n" +
 	"\vFORMAT_FP16\x10\x02\x12\x0f\n" +
 	"\vFORMAT_BF16\x10\x03\x12\x0f\n" +
-	"\vFORMAT_INT8\x10\x042Y\n" +
+	"\vFORMAT_INT8\x10\x04*d\n" +
+	"\tPrecision\x12\x19\n" +
+	"\x15PRECISION_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fPRECISION_EXACT\x10\x01\x12\x13\n" +
+	"\x0fPRECISION_FIXED\x10\x02\x12\x12\n" +
+	"\x0ePRECISION_AUTO\x10\x032Y\n" +
 	"\x10DirectoryService\x12E\n" +
 	"\bDescribe\x12\x1b.freshet.v1.DescribeRequest\x1a\x1c.freshet.v1.DescribeResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -609,34 +751,38 @@ func file_freshet_v1_directory_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_directory_proto_rawDescData
 }
 
-var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_freshet_v1_directory_proto_goTypes = []any{
 	(Role)(0),                   // 0: freshet.v1.Role
 	(Format)(0),                 // 1: freshet.v1.Format
-	(*DescribeRequest)(nil),     // 2: freshet.v1.DescribeRequest
-	(*DescribeResponse)(nil),    // 3: freshet.v1.DescribeResponse
-	(*Table)(nil),               // 4: freshet.v1.Table
-	(*Node)(nil),                // 5: freshet.v1.Node
-	(*Host)(nil),                // 6: freshet.v1.Host
-	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
+	(Precision)(0),              // 2: freshet.v1.Precision
+	(*DescribeRequest)(nil),     // 3: freshet.v1.DescribeRequest
+	(*DescribeResponse)(nil),    // 4: freshet.v1.DescribeResponse
+	(*Table)(nil),               // 5: freshet.v1.Table
+	(*Grid)(nil),                // 6: freshet.v1.Grid
+	(*Node)(nil),                // 7: freshet.v1.Node
+	(*Host)(nil),                // 8: freshet.v1.Host
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
 }
 var file_freshet_v1_directory_proto_depIdxs = []int32{
-	0, // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
-	7, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
-	7, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
-	4, // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
-	5, // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
-	5, // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
-	6, // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
-	1, // 7: freshet.v1.Table.format:type_name -> freshet.v1.Format
-	2, // 8: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
-	3, // 9: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
+	9,  // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
+	9,  // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
+	5,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
+	7,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
+	7,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
+	8,  // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
+	1,  // 7: freshet.v1.Table.format:type_name -> freshet.v1.Format
+	2,  // 8: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
+	6,  // 9: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
+	3,  // 10: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
+	4,  // 11: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_directory_proto_init() }
@@ -649,8 +795,8 @@ func file_freshet_v1_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_directory_proto_rawDesc), len(file_freshet_v1_directory_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -187,7 +187,9 @@ type Rows struct {
 	// The rows to delete.
 	Deletes []uint64 `protobuf:"fixed64,4,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
 	// Empty, or for each of ids a hint from 0 (none) upward of how much it matters.
-	Importance    []float32 `protobuf:"fixed32,5,rep,packed,name=importance,proto3" json:"importance,omitempty"`
+	Importance []float32 `protobuf:"fixed32,5,rep,packed,name=importance,proto3" json:"importance,omitempty"`
+	// Marks an import or a first load, which `precision: auto` must not take for the pace of training.
+	Bulk          bool `protobuf:"varint,6,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Rows) GetImportance() []float32 {
 	return nil
 }
 
+func (x *Rows) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
 type PublishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  *Rows                  `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -312,7 +321,8 @@ func (x *PublishRequest) GetStamp() *Stamp {
 
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A version for each of ids, then for each of deletes.
+	// A version for each of ids, then for each of deletes. A row that was left
+	// unchanged (see PublishToGroupResponse) has the version that it had before.
 	Versions      []uint64 `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -429,10 +439,15 @@ func (x *PublishToGroupRequest) GetAfter() uint64 {
 
 type PublishToGroupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of all the request's rows.
-	Version       uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of all the request's rows, apart from those in unchanged.
+	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In a table whose precision is not exact, a write of the bytes that a row
+	// already has changes nothing. These are such rows' positions in ids.
+	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// For each of unchanged, the older version that the row keeps.
+	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PublishToGroupResponse) Reset() {
@@ -470,6 +485,20 @@ func (x *PublishToGroupResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *PublishToGroupResponse) GetUnchanged() []uint32 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
+func (x *PublishToGroupResponse) GetUnchangedVersions() []uint64 {
+	if x != nil {
+		return x.UnchangedVersions
+	}
+	return nil
 }
 
 type WatchLeadersRequest struct {
@@ -513,7 +542,10 @@ type WatchLeadersResponse struct {
 	// For each group that the node leads, its Raft term.
 	Terms map[uint32]uint64 `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Where all origin nodes listen, so that clients learn of new ones.
-	Origins       []string `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	Origins []string `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	// Each table's grid, by name, if the node leads group 0. Round to those of the
+	// highest term, and keep the last ones while no node leads that group.
+	Grids         map[string]*Grid `protobuf:"bytes,3,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +590,13 @@ func (x *WatchLeadersResponse) GetTerms() map[uint32]uint64 {
 func (x *WatchLeadersResponse) GetOrigins() []string {
 	if x != nil {
 		return x.Origins
+	}
+	return nil
+}
+
+func (x *WatchLeadersResponse) GetGrids() map[string]*Grid {
+	if x != nil {
+		return x.Grids
 	}
 	return nil
 }
@@ -683,7 +722,7 @@ var File_freshet_v1_publish_proto protoreflect.FileDescriptor
 const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\n" +
 	"\x18freshet/v1/publish.proto\x12\n" +
-	"freshet.v1\"+\n" +
+	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"+\n" +
 	"\x11OpenWriterRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\"*\n" +
 	"\x12OpenWriterResponse\x12\x14\n" +
@@ -691,7 +730,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x80\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x94\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +
@@ -699,7 +738,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\adeletes\x18\x04 \x03(\x06R\adeletes\x12\x1e\n" +
 	"\n" +
 	"importance\x18\x05 \x03(\x02R\n" +
-	"importance\"_\n" +
+	"importance\x12\x12\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"_\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"-\n" +
@@ -709,17 +749,24 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\"2\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\"\x7f\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\x15\n" +
-	"\x13WatchLeadersRequest\"\xad\x01\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
+	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
+	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\"\x15\n" +
+	"\x13WatchLeadersRequest\"\xbc\x02\n" +
 	"\x14WatchLeadersResponse\x12A\n" +
 	"\x05terms\x18\x01 \x03(\v2+.freshet.v1.WatchLeadersResponse.TermsEntryR\x05terms\x12\x18\n" +
-	"\aorigins\x18\x02 \x03(\tR\aorigins\x1a8\n" +
+	"\aorigins\x18\x02 \x03(\tR\aorigins\x12A\n" +
+	"\x05grids\x18\x03 \x03(\v2+.freshet.v1.WatchLeadersResponse.GridsEntryR\x05grids\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
+	"\n" +
+	"GridsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.freshet.v1.GridR\x05value:\x028\x01\"T\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x1d\n" +
@@ -748,7 +795,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -763,6 +810,8 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*ReadRequest)(nil),            // 10: freshet.v1.ReadRequest
 	(*ReadResponse)(nil),           // 11: freshet.v1.ReadResponse
 	nil,                            // 12: freshet.v1.WatchLeadersResponse.TermsEntry
+	nil,                            // 13: freshet.v1.WatchLeadersResponse.GridsEntry
+	(*Grid)(nil),                   // 14: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
 	3,  // 0: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
@@ -770,21 +819,23 @@ var file_freshet_v1_publish_proto_depIdxs = []int32{
 	3,  // 2: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 3: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
 	12, // 4: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	0,  // 5: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 6: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 7: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	8,  // 8: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	10, // 9: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 10: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 11: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	7,  // 12: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	9,  // 13: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	11, // 14: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 5: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	14, // 6: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 7: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 8: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 9: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	8,  // 10: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	10, // 11: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 12: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 13: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	7,  // 14: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	9,  // 15: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	11, // 16: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -792,13 +843,14 @@ func file_freshet_v1_publish_proto_init() {
 	if File_freshet_v1_publish_proto != nil {
 		return
 	}
+	file_freshet_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

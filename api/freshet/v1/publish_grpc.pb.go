@@ -48,8 +48,8 @@ type PublishServiceClient interface {
 	// the requests, and the first error ends the stream. A node that does not
 	// lead the group fails with UNAVAILABLE.
 	PublishToGroup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToGroupResponse], error)
-	// WatchLeaders says which groups the node leads: at once, on every change, and
-	// each second. Watch every origin node, and believe the highest term.
+	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
+	// on every change, and each second. Watch every origin node, and believe the highest term.
 	WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchLeadersResponse], error)
 	// Read returns rows as the origin has them, including every publish that was
 	// acknowledged before the call. It is for operators and checks; rankers ask hosts.
@@ -148,8 +148,8 @@ type PublishServiceServer interface {
 	// the requests, and the first error ends the stream. A node that does not
 	// lead the group fails with UNAVAILABLE.
 	PublishToGroup(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]) error
-	// WatchLeaders says which groups the node leads: at once, on every change, and
-	// each second. Watch every origin node, and believe the highest term.
+	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
+	// on every change, and each second. Watch every origin node, and believe the highest term.
 	WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[WatchLeadersResponse]) error
 	// Read returns rows as the origin has them, including every publish that was
 	// acknowledged before the call. It is for operators and checks; rankers ask hosts.

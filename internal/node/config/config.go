@@ -39,6 +39,8 @@ type Feeds struct {
 	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
 	NoRefill   bool // relays take no rows from hosts
+	// WaitingWeight is how many times more `precision: auto` minds the error of a row that waits than that of rounding.
+	WaitingWeight float64
 }
 
 // Table is a table of embedding rows or, with Dimension zero, of dense layers.
@@ -48,7 +50,11 @@ type Table struct {
 	Dimension int
 	Weight    float64
 	// Retired refuses publishes, and allows a drop. By itself it deletes nothing.
-	Retired bool
+	Retired   bool
+	Precision Precision
+	// MaxStep, a power of two, is the coarsest step that auto may choose.
+	// Zero stands for an eighth of the table's root mean square weight.
+	MaxStep float64
 }
 
 // ID returns the identity under which the table's rows are stored and sent.

@@ -47,6 +47,15 @@ func TestDefaultsAndReverseLinks(t *testing.T) {
 	}
 }
 
+func TestAStepIsTakenDownToAPowerOfTwo(t *testing.T) {
+	for text, want := range map[string]string{"0.001": "2^-10", "2^-10": "2^-10", "0.25": "2^-2", "3": "2^1", "auto": "auto", "exact": "exact"} {
+		c := mustParse(t, example(t, "format: fp16", "format: fp16, precision: "+text))
+		if got := c.Tables[0].Precision.String(); got != want {
+			t.Errorf("precision: %s is %s, want %s", text, got, want)
+		}
+	}
+}
+
 func TestMistakesNameTheFieldAndTheFix(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
 		{"cluster: ranking", "", "cluster: missing: set it"},
@@ -61,6 +70,18 @@ func TestMistakesNameTheFieldAndTheFix(t *testing.T) {
 		{", dimension: 128", "", "tables[0].dimension: missing"},
 		{"dense: true", "dense: true, dimension: 3", "tables[2].dimension: dense layers vary in length"},
 		{"weight: 2", "weight: NaN", "tables[1].weight: \"NaN\" is out of range"},
+		{"dimension: 128", "dimension: 128, precision: -0.001", "tables[0].precision: \"-0.001\" is not a step: use a finite number above zero"},
+		{"dimension: 128", "dimension: 128, precision: 0", "for no rounding, use precision: exact"},
+		{"dimension: 128", "dimension: 128, precision: NaN", "\"NaN\" is not a step"},
+		{"dimension: 128", "dimension: 128, precision: inf", "\"inf\" is not a step"},
+		{"dimension: 128", "dimension: 128, precision: .inf", "\".inf\" is not a precision: use exact, auto, or a step"},
+		{"dimension: 128", "dimension: 128, max_step: auto", "tables[0].max_step: \"auto\" is not a step"},
+		{"format: fp16", "format: fp16, precision: 1e-9", "is beyond what fp16 can hold: use a step from 2^-24 to 2^15"},
+		{"format: fp16", "format: fp16, max_step: 2^16", "is beyond what fp16 can hold"},
+		{"format: fp16", "format: int8, precision: auto", "tables[0].precision: \"auto\" cannot apply to an int8 table"},
+		{"format: fp16", "format: int8, precision: 0.001", "cannot apply to an int8 table"},
+		{"format: fp16", "format: int8, max_step: 0.001", "tables[0].max_step: an int8 table is never rounded"},
+		{"tables:", "feeds: {waiting_weight: 0}\ntables:", "feeds.waiting_weight: \"0\" is out of range"},
 		{"name: items", "name: users", "tables[1].name: \"users\" is already used by tables[0].name on line 10"},
 		{"    - {name: origin-3", "#", "origin.nodes: 2 listed: list at least 3"},
 		{"      - {name: asia-2", "#", "regions[1].relays: 1 listed: list at least 2"},
@@ -87,6 +108,10 @@ func TestWhatARunningNodeCanChange(t *testing.T) {
 		{"10Gbps", "1Gbps", ""},
 		{"site: training", "site: training\n  egress: 5Gbps", ""},
 		{"weight: 2", "weight: 3", ""},
+		{"dimension: 128", "dimension: 128, precision: auto, max_step: 0.01", ""},
+		{"dense: true", "dense: true, precision: auto", ""},
+		{"tables:", "feeds: {waiting_weight: 3}\ntables:", ""},
+		{"tables:", "feeds: {waiting_weight: 3, coding: raw}\ntables:", "feeds: "},
 		{"tables:", "tables:\n  - {name: ads, format: bf16, dimension: 8}", ""},
 		{"cluster: ranking", "cluster: ranking\npartitions: 12", "fixed for life"},
 		{"dimension: 64", "dimension: 32", `"items" was removed or reshaped`},

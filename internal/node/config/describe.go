@@ -24,6 +24,7 @@ func (c *Config) Describe(node string) *freshetv1.DescribeResponse {
 	for _, table := range c.Tables {
 		description.Tables = append(description.Tables, &freshetv1.Table{
 			Name: table.Name, Format: freshetv1.Format(table.Format), Dimension: uint32(table.Dimension), Retired: table.Retired,
+			Precision: table.Precision.describe(),
 		})
 	}
 	if _, region, err := c.Relay(node); err == nil {

@@ -89,13 +89,14 @@ func parseStaleness(f field) Staleness {
 }
 
 func parseFeeds(f field) Feeds {
-	fields := f.section("policy", "coding", "memory", "audit_every", "refill")
+	fields := f.section("policy", "coding", "memory", "audit_every", "refill", "waiting_weight")
 	return Feeds{
-		Policy:     optional(fields["policy"], priority.Priority, priority.ParsePolicy),
-		Delta:      optional(fields["coding"], true, either("delta", "raw")),
-		Memory:     optional(fields["memory"], 0, parseSize),
-		AuditEvery: optional(fields["audit_every"], defaultAuditEvery, parseDuration),
-		NoRefill:   optional(fields["refill"], false, either("off", "on")),
+		Policy:        optional(fields["policy"], priority.Priority, priority.ParsePolicy),
+		Delta:         optional(fields["coding"], true, either("delta", "raw")),
+		Memory:        optional(fields["memory"], 0, parseSize),
+		AuditEvery:    optional(fields["audit_every"], defaultAuditEvery, parseDuration),
+		NoRefill:      optional(fields["refill"], false, either("off", "on")),
+		WaitingWeight: optional(fields["waiting_weight"], defaultWaitingWeight, parseWaitingWeight),
 	}
 }
 
@@ -103,7 +104,7 @@ func parseTables(f field) []Table {
 	var tables []Table
 	taken := claims{}
 	for _, item := range f.list(1, "for the trainer to publish to") {
-		fields := item.section("name", "format", "dimension", "dense", "weight", "retired")
+		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step")
 		table := Table{
 			Name:    taken.add(fields["name"], required(fields["name"], "items", parseName)),
 			Format:  required(fields["format"], "fp16", row.ParseFormat),
@@ -115,6 +116,8 @@ func parseTables(f field) []Table {
 		} else if fields["dimension"].present() {
 			fields["dimension"].fail("dense layers vary in length: remove either dimension or dense")
 		}
+		table.Precision = optional(fields["precision"], Precision{}, func(text string) (Precision, error) { return ParsePrecision(text, table.Format) })
+		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return parseStep(text, table.Format) })
 		tables = append(tables, table)
 	}
 	return tables

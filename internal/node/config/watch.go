@@ -120,7 +120,7 @@ func (w *Watcher) refuse(err error) {
 }
 
 // CanBecome returns why a running node cannot move from c to next, if it
-// cannot. Budgets, weights and origin nodes may change, and tables may be added or retired.
+// cannot. Budgets, weights, precisions and origin nodes may change, and tables may be added or retired.
 func (c *Config) CanBecome(next *Config) error {
 	if c.Fingerprint() != next.Fingerprint() {
 		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
@@ -139,13 +139,13 @@ func (c *Config) CanBecome(next *Config) error {
 		same bool
 	}{
 		{"staleness", c.Staleness == next.Staleness},
-		{"feeds", c.Feeds == next.Feeds},
+		{"feeds", c.Feeds.needingRestart() == next.Feeds.needingRestart()},
 		{"origin", c.Origin.Site == next.Origin.Site},
 		{"regions", reflect.DeepEqual(c.Regions, next.Regions)},
 		{"links", sameLinks},
 	} {
 		if !section.same {
-			return errors.New(section.name + ": only budgets, weights, origin nodes and new tables take effect while a node runs: restart it, or undo the change")
+			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes and new tables take effect while a node runs: restart it, or undo the change")
 		}
 	}
 	return nil

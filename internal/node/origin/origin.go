@@ -226,5 +226,10 @@ func (o *origin) ready() error {
 
 // Describe tells clients the shape of the cluster.
 func (o *origin) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	return o.watcher.Current().Describe(o.self.Name), nil
+	description := o.watcher.Current().Describe(o.self.Name)
+	grids := describeGrids(o.grids())
+	for _, table := range description.Tables {
+		table.Grid = grids[table.Name]
+	}
+	return description, nil
 }

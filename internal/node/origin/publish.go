@@ -12,6 +12,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -121,14 +122,19 @@ func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
 	var told map[uint32]uint64
+	var toldGrids map[string]grid.Grid
 	var repeatAt time.Duration
 	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
 		var terms map[uint32]uint64
 		o.groups.do(func(node *group.Node, _ time.Duration) { terms = node.Terms() })
-		if now >= repeatAt || !maps.Equal(terms, told) {
-			told, repeatAt = terms, now+time.Second
+		var grids map[string]grid.Grid
+		if _, leadsFirstGroup := terms[0]; leadsFirstGroup {
+			grids = o.grids()
+		}
+		if now >= repeatAt || !maps.Equal(terms, told) || !maps.Equal(grids, toldGrids) {
+			told, toldGrids, repeatAt = terms, grids, now+time.Second
 			origins := config.Addresses(o.watcher.Current().Origin.Nodes)
-			if err := stream.Send(&freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins}); err != nil {
+			if err := stream.Send(&freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}); err != nil {
 				return err
 			}
 		}

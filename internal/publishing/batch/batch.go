@@ -27,6 +27,8 @@ type Batch struct {
 	Values     []byte
 	Deletes    []uint64
 	Importance []float32 // empty, or one for each of IDs
+	// Bulk marks an import or a first load, which says nothing about the pace of training.
+	Bulk bool
 }
 
 // Len returns the number of writes and deletes.

@@ -53,6 +53,7 @@ func (b Batch) Split(shape partition.Shape, maxRows int) []Part {
 func (b Batch) pick(rows []int) Batch {
 	picked := Batch{
 		Table:  b.Table,
+		Bulk:   b.Bulk,
 		IDs:    make([]uint64, 0, len(rows)),
 		Values: make([]byte, 0, len(rows)*b.Table.Width()),
 	}

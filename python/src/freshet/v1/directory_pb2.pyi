@@ -24,6 +24,13 @@ class Format(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     FORMAT_FP16: _ClassVar[Format]
     FORMAT_BF16: _ClassVar[Format]
     FORMAT_INT8: _ClassVar[Format]
+
+class Precision(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    PRECISION_UNSPECIFIED: _ClassVar[Precision]
+    PRECISION_EXACT: _ClassVar[Precision]
+    PRECISION_FIXED: _ClassVar[Precision]
+    PRECISION_AUTO: _ClassVar[Precision]
 ROLE_UNSPECIFIED: Role
 ROLE_ORIGIN: Role
 ROLE_RELAY: Role
@@ -33,6 +40,10 @@ FORMAT_FP32: Format
 FORMAT_FP16: Format
 FORMAT_BF16: Format
 FORMAT_INT8: Format
+PRECISION_UNSPECIFIED: Precision
+PRECISION_EXACT: Precision
+PRECISION_FIXED: Precision
+PRECISION_AUTO: Precision
 
 class DescribeRequest(_message.Message):
     __slots__ = ("without_hosts",)
@@ -71,16 +82,28 @@ class DescribeResponse(_message.Message):
     def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
 
 class Table(_message.Message):
-    __slots__ = ("name", "format", "dimension", "retired")
+    __slots__ = ("name", "format", "dimension", "retired", "precision", "grid")
     NAME_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     RETIRED_FIELD_NUMBER: _ClassVar[int]
+    PRECISION_FIELD_NUMBER: _ClassVar[int]
+    GRID_FIELD_NUMBER: _ClassVar[int]
     name: str
     format: Format
     dimension: int
     retired: bool
-    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ...) -> None: ...
+    precision: Precision
+    grid: Grid
+    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ...) -> None: ...
+
+class Grid(_message.Message):
+    __slots__ = ("step", "finer_share")
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    FINER_SHARE_FIELD_NUMBER: _ClassVar[int]
+    step: float
+    finer_share: float
+    def __init__(self, step: _Optional[float] = ..., finer_share: _Optional[float] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address")

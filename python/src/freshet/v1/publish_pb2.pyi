@@ -1,3 +1,4 @@
+from freshet.v1 import directory_pb2 as _directory_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -29,18 +30,20 @@ class Stamp(_message.Message):
     def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("table", "ids", "values", "deletes", "importance")
+    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     DELETES_FIELD_NUMBER: _ClassVar[int]
     IMPORTANCE_FIELD_NUMBER: _ClassVar[int]
+    BULK_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
     deletes: _containers.RepeatedScalarFieldContainer[int]
     importance: _containers.RepeatedScalarFieldContainer[float]
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ...) -> None: ...
+    bulk: bool
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
     __slots__ = ("rows", "stamp")
@@ -69,17 +72,21 @@ class PublishToGroupRequest(_message.Message):
     def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
-    __slots__ = ("version",)
+    __slots__ = ("version", "unchanged", "unchanged_versions")
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     version: int
-    def __init__(self, version: _Optional[int] = ...) -> None: ...
+    unchanged: _containers.RepeatedScalarFieldContainer[int]
+    unchanged_versions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class WatchLeadersRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class WatchLeadersResponse(_message.Message):
-    __slots__ = ("terms", "origins")
+    __slots__ = ("terms", "origins", "grids")
     class TermsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -87,11 +94,20 @@ class WatchLeadersResponse(_message.Message):
         key: int
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class GridsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: _directory_pb2.Grid
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[_directory_pb2.Grid, _Mapping]] = ...) -> None: ...
     TERMS_FIELD_NUMBER: _ClassVar[int]
     ORIGINS_FIELD_NUMBER: _ClassVar[int]
+    GRIDS_FIELD_NUMBER: _ClassVar[int]
     terms: _containers.ScalarMap[int, int]
     origins: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ...) -> None: ...
+    grids: _containers.MessageMap[str, _directory_pb2.Grid]
+    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("table", "ids", "local_only")

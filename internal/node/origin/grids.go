@@ -1,0 +1,25 @@
+package origin
+
+import (
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/grid"
+)
+
+// grids returns the grid that publishers should round each table to, by the table's name.
+// Publishers believe only the node that leads group 0.
+func (o *origin) grids() map[string]grid.Grid {
+	tables := o.watcher.Current().Tables
+	grids := make(map[string]grid.Grid, len(tables))
+	for _, table := range tables {
+		grids[table.Name] = grid.Grid{Step: table.Precision.Step}
+	}
+	return grids
+}
+
+func describeGrids(grids map[string]grid.Grid) map[string]*freshetv1.Grid {
+	described := make(map[string]*freshetv1.Grid, len(grids))
+	for name, g := range grids {
+		described[name] = &freshetv1.Grid{Step: g.Step, FinerShare: g.FinerShare}
+	}
+	return described
+}
