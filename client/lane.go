@@ -23,33 +23,32 @@ const (
 type part struct {
 	ctx      context.Context
 	rows     *freshetv1.Rows
-	places   []int // where its rows stand in the batch
 	sequence uint64
 	release  func() bool // stops watching ctx
 
-	done    chan struct{} // closed once version or err is set
-	version uint64
-	err     error
+	done   chan struct{} // closed once answer or err is set
+	answer *freshetv1.PublishToGroupResponse
+	err    error
 }
 
-func (p *part) finish(version uint64, err error) {
+func (p *part) finish(answer *freshetv1.PublishToGroupResponse, err error) {
 	if p.release != nil {
 		p.release()
 	}
-	p.rows, p.version, p.err = nil, version, err
+	p.rows, p.answer, p.err = nil, answer, err
 	close(p.done)
 }
 
-func (p *part) wait() (uint64, error) {
+func (p *part) wait() (*freshetv1.PublishToGroupResponse, error) {
 	select {
 	case <-p.done:
 	case <-p.ctx.Done():
 	}
 	select {
 	case <-p.done:
-		return p.version, p.err
+		return p.answer, p.err
 	default:
-		return 0, p.abandoned()
+		return nil, p.abandoned()
 	}
 }
 
@@ -79,9 +78,9 @@ func (l *lane) push(p *part) {
 	defer l.mu.Unlock()
 	switch {
 	case !l.await(p.ctx, func() bool { return l.closed || l.hasRoom() }):
-		p.finish(0, p.abandoned())
+		p.finish(nil, p.abandoned())
 	case l.closed:
-		p.finish(0, errClosed)
+		p.finish(nil, errClosed)
 	default:
 		l.sequence++
 		p.sequence = l.sequence
@@ -120,7 +119,7 @@ func (l *lane) change(edit func()) {
 	edit()
 	for i := len(l.parts) - 1; i >= l.sent; i-- {
 		if p := l.parts[i]; p.ctx.Err() != nil {
-			l.remove(i, 0, p.abandoned())
+			l.remove(i, nil, p.abandoned())
 		}
 	}
 	l.announce()
@@ -131,8 +130,8 @@ func (l *lane) announce() {
 	l.changed = make(chan struct{})
 }
 
-func (l *lane) remove(i int, version uint64, err error) {
-	l.parts[i].finish(version, err)
+func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error) {
+	l.parts[i].finish(answer, err)
 	l.parts = slices.Delete(l.parts, i, i+1)
 	if i < l.sent {
 		l.sent--
@@ -150,7 +149,7 @@ func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 	}
 	l.change(func() {
 		for l.closed = true; len(l.parts) > 0; {
-			l.remove(0, 0, errClosed)
+			l.remove(0, nil, errClosed)
 		}
 	})
 }
@@ -172,7 +171,7 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	for err == nil {
 		var answer *freshetv1.PublishToGroupResponse
 		if answer, err = stream.Recv(); !leader.Transient(err) {
-			err = l.answer(answer.GetVersion(), err)
+			err = l.answer(answer, err)
 		}
 	}
 	cancel()
@@ -203,10 +202,10 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 }
 
 // answer gives the origin's last word to the oldest part on the stream.
-func (l *lane) answer(version uint64, err error) error {
+func (l *lane) answer(response *freshetv1.PublishToGroupResponse, err error) error {
 	l.change(func() {
 		if l.sent > 0 {
-			l.remove(0, version, publishError(err))
+			l.remove(0, response, publishError(err))
 		} else if err == nil {
 			err = errors.New("the origin answered a request that was not sent")
 		}

@@ -24,6 +24,8 @@ type Origin struct {
 	shape       partition.Shape
 	fingerprint string
 	tables      atomic.Pointer[[]Table]
+	// description is where tables came from.
+	description atomic.Pointer[freshetv1.DescribeResponse]
 }
 
 // PublishedRow is the newest state of a row.
@@ -93,6 +95,7 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 func (o *Origin) describe(ctx context.Context) (*freshetv1.DescribeResponse, error) {
 	description, err := describeOrigin(ctx, o.addresses, o.options, describePatiently)
 	if err == nil {
+		o.description.Store(description)
 		o.tables.Store(new(tablesOf(description)))
 	}
 	return description, err

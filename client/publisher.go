@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +24,22 @@ type Batch struct {
 	Table string
 	// IDs are the rows to write. For a table of dense layers, at most one.
 	IDs []uint64
-	// Values holds those rows end to end, as [Encode] makes them.
+	// Values holds those rows end to end, as [Encode] makes them. If the table
+	// has a [Grid], what is published is a copy that is rounded to it.
 	Values []byte
+	// Weights may be given in place of Values: the rows' true weights, end to end.
+	// The grid is then applied before the format has lost any bits.
+	Weights []float32
+	// RoundedTo, unless nil, says that Values is already on that grid, and is to be published
+	// bit for bit. [Publisher.Round] sets it. To keep any bytes from being rounded, use &Grid{}.
+	RoundedTo *Grid
 	// Deletes are the rows to delete.
 	Deletes []uint64
 	// Importance is empty, or for each of IDs a hint from 0 (none) upward.
 	Importance []float32
+	// Bulk marks an import or a first load, so that `precision: auto` does not
+	// take it for the pace of training, and coarsen the grid.
+	Bulk bool
 }
 
 // Publisher is a trainer's connection to the origin. It is safe for concurrent use.
@@ -87,46 +96,23 @@ func (p *Publisher) Publish(ctx context.Context, b Batch) (versions []uint64, er
 	return receipt.Wait()
 }
 
-// Submit checks a batch, copies it and queues it. After an error nothing has
-// been sent. It blocks while the queue is full, which is how an overloaded origin
-// slows a trainer. The batch is retried until it is acknowledged or ctx ends.
+// Submit checks a batch, rounds a copy to the table's grid and queues it. After an
+// error nothing has been sent. It blocks while the queue is full, which is how an
+// overloaded origin slows a trainer. The same bytes are retried, even if the grid
+// changes, until they are acknowledged or ctx ends.
 func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
-	table, err := p.origin.table(ctx, b.Table)
+	whole, used, err := p.prepare(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	whole := batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance}
-	if err := whole.Check(); err != nil {
-		return nil, fmt.Errorf("publish to %s: %w", b.Table, err)
-	}
-	receipt := &Receipt{rows: whole.Len()}
-	for _, piece := range whole.Split(p.origin.shape, batch.PartRows(whole.Table)) {
-		queued := &part{ctx: ctx, rows: piece.ToRows(b.Table), places: piece.Rows, done: make(chan struct{})}
+	pieces := whole.Split(p.origin.shape, batch.PartRows(whole.Table))
+	receipt := &Receipt{rows: whole.Len(), bytes: len(whole.Values), grid: used, pieces: pieces}
+	for _, piece := range pieces {
+		queued := &part{ctx: ctx, rows: piece.ToRows(b.Table), done: make(chan struct{})}
 		receipt.parts = append(receipt.parts, queued)
 		p.lanes[piece.Group].push(queued)
 	}
 	return receipt, nil
-}
-
-// Receipt stands for a submitted batch.
-type Receipt struct {
-	rows  int
-	parts []*part
-}
-
-// Wait returns a version for each of the batch's IDs and then each of its
-// Deletes. A row with a version is on the disks of two origin nodes. After an
-// error some versions are zero, and those rows may or may not be published.
-func (r *Receipt) Wait() (versions []uint64, err error) {
-	versions = make([]uint64, r.rows)
-	for _, part := range r.parts {
-		version, failure := part.wait()
-		err = cmp.Or(err, failure)
-		for _, place := range part.places {
-			versions[place] = version
-		}
-	}
-	return versions, err
 }
 
 func publishError(err error) error {

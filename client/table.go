@@ -29,8 +29,8 @@ func ParseFormat(name string) (Format, error) {
 
 func (f Format) String() string { return row.Format(f).String() }
 
-// Encode rounds one row of weights to a format, and appends it to dst. This is
-// the only step that loses precision: hosts serve exactly the bytes published.
+// Encode rounds one row of weights to a format, and appends it to dst. In an exact
+// table nothing else loses precision: hosts serve exactly the bytes published.
 func Encode(dst []byte, format Format, weights []float32) []byte {
 	return weight.Pack(dst, row.Format(format), weights)
 }
@@ -48,6 +48,8 @@ type Table struct {
 	Dimension int
 	// Retired says that the table takes no publishes. Lookups go on.
 	Retired bool
+	// Precision says whether publishers round the table's rows. [Publisher.Grid] says to what.
+	Precision Precision
 }
 
 // Width returns the bytes in a row, or zero for dense layers.
@@ -69,7 +71,10 @@ func (p Part) Holds(table Table, id uint64) bool {
 func tablesOf(description *freshetv1.DescribeResponse) []Table {
 	tables := make([]Table, len(description.Tables))
 	for i, table := range description.Tables {
-		tables[i] = Table{Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension), Retired: table.Retired}
+		tables[i] = Table{
+			Name: table.Name, Format: Format(table.Format), Dimension: int(table.Dimension),
+			Retired: table.Retired, Precision: precisionOf(table),
+		}
 	}
 	return tables
 }

@@ -18,9 +18,9 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
-// Publish sends one request to its group's leader, and returns its version. Rows without a
+// Publish sends one request to its group's leader, and returns its answer. Rows without a
 // stamp are not sent again once they may have been taken: the repeat could land over a newer value.
-func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (version uint64, err error) {
+func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (answer *freshetv1.PublishToGroupResponse, err error) {
 	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
 	var unknown error
 	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
@@ -31,26 +31,26 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
 			return err
 		}
-		answer, err := stream.Recv()
+		answer, err = stream.Recv()
 		if !repeatable && Transient(err) && status.Code(err) != codes.ResourceExhausted {
 			unknown = status.Errorf(codes.Unavailable, "group %d may or may not have published the rows (%s): "+
 				"give publishes a stamp, so that they can be retried", request.Group, status.Convert(err).Message())
 			return nil
 		}
-		version = answer.GetVersion()
 		return err
 	})
-	return version, cmp.Or(err, unknown)
+	return answer, cmp.Or(err, unknown)
 }
 
 // OpenWriter moves a writer to a new epoch in every group. The epoch is a
 // version of group 0, so no two callers get the same one. Taking it changes
 // nothing, so a first attempt that lands late cannot fence the second.
 func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
-	epoch, err = f.Publish(ctx, &freshetv1.PublishToGroupRequest{})
+	taken, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{})
 	if err != nil {
 		return 0, err
 	}
+	epoch = taken.Version
 	stamp := &freshetv1.Stamp{Writer: writer, Epoch: epoch}
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range groups {

@@ -41,12 +41,15 @@ type Finder struct {
 	reigns map[int]*reign     // by group
 	// lost is why a watch last ended.
 	lost error
+	// grids are the last that came from the leader of group 0.
+	grids map[string]*freshetv1.Grid
 }
 
 // claims is a node's last word on one connection.
 type claims struct {
 	connection *grpc.ClientConn
 	terms      map[uint32]uint64
+	grids      map[string]*freshetv1.Grid
 }
 
 // reign is a time during which a group has one leader, or none.
@@ -105,6 +108,15 @@ func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *
 			return fmt.Errorf("group %d: the connections were closed: %w", group, f.ctx.Err())
 		}
 	}
+}
+
+// Grid returns a table's grid, as the leader of group 0 last gave it. The grids
+// come with that node's claim to lead, so they are known once a call has reached it.
+func (f *Finder) Grid(table string) (grid *freshetv1.Grid, isListed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	grid, isListed = f.grids[table]
+	return grid, isListed
 }
 
 // Transient reports whether a call that failed with err may succeed if repeated.
@@ -187,7 +199,7 @@ func (f *Finder) watch(address string) {
 		var news *freshetv1.WatchLeadersResponse
 		if news, err = stream.Recv(); err == nil {
 			silent.Reset(silence)
-			f.record(address, &claims{connection, news.Terms}, news.Origins)
+			f.record(address, &claims{connection, news.Terms, news.Grids}, news.Origins)
 		}
 	}
 	f.mu.Lock()
@@ -200,6 +212,9 @@ func (f *Finder) record(address string, node *claims, origins []string) {
 	defer f.mu.Unlock()
 	f.nodes[address] = node
 	f.watchAll(origins)
+	if node != nil && node.connection == f.highestClaim(0) {
+		f.grids = node.grids
+	}
 	for group, reign := range f.reigns {
 		if f.highestClaim(group) != reign.connection {
 			reign.end()

@@ -50,13 +50,13 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	var calls errgroup.Group
 	for _, part := range whole.Split(o.shape, batch.MaxRows) { // one part a group, since all carry the same sequence
 		calls.Go(func() error {
-			version, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
+			answer, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
 				Group: uint32(part.Group), Rows: part.ToRows(request.Rows.Table), Stamp: request.Stamp,
 			})
-			for _, i := range part.Rows {
-				versions[i] = version
+			if err != nil {
+				return err
 			}
-			return err
+			return part.PlaceVersions(versions, answer)
 		})
 	}
 	if err := calls.Wait(); err != nil {

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"cmp"
+
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+// Receipt stands for a submitted batch. It keeps the batch's bytes in memory for as long as it is kept.
+type Receipt struct {
+	rows   int // writes and deletes
+	bytes  int
+	grid   Grid
+	pieces []batch.Part
+	// parts has, for each of pieces, the request that carries it.
+	parts []*part
+}
+
+// Wait returns a version for each of the batch's IDs and then each of its
+// Deletes. A row with a version is on the disks of two origin nodes. After an
+// error some versions are zero, and those rows may or may not be published.
+//
+// In a table whose precision is not exact, a row that already had the bytes
+// sent keeps its older version, and that is the one returned.
+func (r *Receipt) Wait() (versions []uint64, err error) {
+	versions = make([]uint64, r.rows)
+	for i, piece := range r.pieces {
+		answer, failure := r.parts[i].wait()
+		if failure == nil {
+			failure = piece.PlaceVersions(versions, answer)
+		}
+		err = cmp.Or(err, failure)
+	}
+	return versions, err
+}
+
+// Grid returns the grid to which the batch was rounded. It does not wait.
+func (r *Receipt) Grid() Grid { return r.grid }
+
+// Values returns a copy of the bytes that are being published, after any rounding:
+// a row for each of the batch's IDs, end to end. It does not wait.
+func (r *Receipt) Values() []byte {
+	values := make([]byte, r.bytes)
+	for _, piece := range r.pieces {
+		for i := range piece.IDs {
+			value := piece.Value(i)
+			copy(values[piece.Rows[i]*len(value):], value)
+		}
+	}
+	return values
+}
