@@ -369,7 +369,8 @@ type PublishToGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Without rows, the request moves the writer to stamp.epoch in this group.
-	// With no stamp either it only takes a version, which can serve as an epoch.
+	// With no stamp either it only takes a version. One of group 0 can serve as an
+	// epoch, and an epoch above that group's versions fails with INVALID_ARGUMENT.
 	Rows  *Rows  `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	Stamp *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// For pipelining: publish only if this earlier sequence has been published,

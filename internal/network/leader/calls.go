@@ -42,15 +42,19 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 	return answer, cmp.Or(err, unknown)
 }
 
-// OpenWriter moves a writer to a new epoch in every group. The epoch is a
-// version of group 0, so no two callers get the same one. Taking it changes
-// nothing, so a first attempt that lands late cannot fence the second.
-func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
+// NewEpoch returns an epoch above all earlier ones. It is a version of group 0, so no two callers
+// get the same one. Taking it changes nothing, so a first attempt that lands late cannot fence the second.
+func (f *Finder) NewEpoch(ctx context.Context) (uint64, error) {
 	taken, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{})
+	return taken.GetVersion(), err
+}
+
+// OpenWriter moves a writer to a new epoch in every group.
+func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
+	epoch, err = f.NewEpoch(ctx)
 	if err != nil {
 		return 0, err
 	}
-	epoch = taken.Version
 	stamp := &freshetv1.Stamp{Writer: writer, Epoch: epoch}
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range groups {

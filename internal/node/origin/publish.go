@@ -82,6 +82,11 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	if err != nil {
 		return invalid(err)
 	}
+	if request.Rows == nil && request.Stamp.GetEpoch() != 0 {
+		if err := o.checkEpoch(ctx, request.Stamp.Epoch); err != nil {
+			return err
+		}
+	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
 	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
 		if err == nil {
@@ -90,6 +95,21 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		}
 		result <- outcome{version, err}
 	})
+}
+
+// checkEpoch refuses to open a writer in an epoch that group 0 has not reached. An epoch
+// is a version of that group, so one from its future would fence all who come after it.
+func (o *origin) checkEpoch(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	newest, err := o.leaders.NewEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	if epoch > newest {
+		return invalid(fmt.Errorf("stamp.epoch: %d was never issued: use OpenWriter, or a version that group 0 has returned", epoch))
+	}
+	return nil
 }
 
 func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error) {

@@ -73,9 +73,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.version = saved.Version
-	for _, w := range saved.Writers {
-		l.writers[string(w.Name)] = &w
-	}
+	l.writers = newWriters(saved.Writers)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {
 			return fmt.Errorf("partition %d: %w", l.partition(i), err)

@@ -34,7 +34,7 @@ type Ledger struct {
 	group int
 
 	version row.Version
-	writers writers
+	writers *writers
 	leading bool
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
@@ -72,7 +72,7 @@ func (l *Ledger) Reset(now time.Duration) {
 	for i := 0; int(l.partition(i)) < l.shape.Partitions; i++ {
 		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
 	}
-	l.version, l.writers, l.writes = 0, writers{}, make([][]replica.Write, len(l.copies))
+	l.version, l.writers, l.writes = 0, newWriters(nil), make([][]replica.Write, len(l.copies))
 }
 
 // Drop is part of group.Machine.

@@ -98,11 +98,32 @@ func TestWhatIsForgottenIsRefused(t *testing.T) {
 	}
 	f.apply(stamp(1, 1), 1, ErrLate)
 	f.apply(stamp(1, 2), 1, nil)
-	for i := range maxWriters {
+	for i := range maxPublishers {
 		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
+		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1, Sequence: 1}, 0, nil)
 	}
-	if f.apply(stamp(1, 100), 1, ErrFenced); len(f.writers) != maxWriters {
-		t.Errorf("it remembers %d writers", len(f.writers))
+	if f.apply(stamp(1, 100), 1, ErrFenced); len(f.writers.byName) != maxPublishers {
+		t.Errorf("it remembers %d writers", len(f.writers.byName))
+	}
+}
+
+func TestNoNumberOfOpensPushesOutAWriterThatHasPublished(t *testing.T) {
+	original, restored := newFixture(t), newFixture(t)
+	original.apply(stamp(1, 0), 0, nil)
+	original.apply(stamp(1, 1), 1, nil)
+	for i := range maxUnused {
+		original.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
+	}
+	var saved bytes.Buffer
+	if err := errors.Join(original.Freeze().Save(&saved), restored.Load(0, &saved)); err != nil {
+		t.Fatal(err)
+	}
+	// A member that has loaded an image must forget the same writer as the others.
+	for _, f := range []fixture{original, restored} {
+		f.apply(Stamp{Writer: "one more", Epoch: 1}, 0, nil)
+		f.apply(stamp(1, 2), 2, nil)
+		f.apply(Stamp{Writer: "0", Epoch: 1, Sequence: 1}, 0, ErrFenced)
+		f.apply(Stamp{Writer: "1", Epoch: 1, Sequence: 1}, 0, nil)
 	}
 }
 

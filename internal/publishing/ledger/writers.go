@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,10 +10,14 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
+// A group's memory of writers is bounded. One that is forgotten is refused until it is
+// opened again, so forgetting can never undo a fence, but it does stop a trainer. Writers
+// that have published are therefore kept apart from those that were only opened, and a
+// newcomer pushes out only the least recently active of its own kind. No number of opens
+// can then stop a trainer that is at work.
 const (
-	// maxWriters is how many writers a group remembers. One that is forgotten is
-	// refused until it is opened again, so forgetting can never undo a fence.
-	maxWriters = 4096
+	maxPublishers = 16 << 10
+	maxUnused     = 64 << 10
 	// remembered is how many publishes of each writer can be retried.
 	remembered = 64
 )
@@ -25,14 +30,17 @@ var (
 	ErrReused = errors.New("the sequence was used for other rows")
 )
 
-// writer is a trainer's standing in one group. The fields are saved as JSON.
+// writer is a trainer's standing in one group. The exported fields are saved as JSON.
 type writer struct {
 	Name  []byte
 	Epoch uint64
-	// Active is the version of its last entry. The least active writer is forgotten first.
+	// Active is the version of its last entry.
 	Active row.Version
 	// Recent holds its last publishes in this epoch, by rising sequence.
 	Recent []receipt
+
+	// place is where it stands in its queue.
+	place *list.Element
 }
 
 type receipt struct {
@@ -40,25 +48,64 @@ type receipt struct {
 	Version               row.Version
 }
 
-type writers map[string]*writer
+// writers is all the writers that a group remembers.
+//
+// Invariant: each is in one queue, publishers if it has a receipt and otherwise unused,
+// and both queues are in order of Active.
+type writers struct {
+	byName             map[string]*writer
+	publishers, unused list.List
+}
 
-func (ws writers) open(p publish, version row.Version) error {
-	w := ws[string(p.writer)]
+// newWriters returns the writers that were saved, which must be in order of activity.
+func newWriters(saved []writer) *writers {
+	ws := &writers{byName: map[string]*writer{}}
+	for _, w := range saved {
+		ws.remember(&w)
+	}
+	return ws
+}
+
+func (ws *writers) queueOf(w *writer) (queue *list.List, limit int) {
+	if len(w.Recent) > 0 {
+		return &ws.publishers, maxPublishers
+	}
+	return &ws.unused, maxUnused
+}
+
+// remember adds w as the most recently active writer, in place of any that has its name.
+func (ws *writers) remember(w *writer) {
+	if earlier := ws.byName[string(w.Name)]; earlier != nil {
+		ws.forget(earlier)
+	}
+	queue, limit := ws.queueOf(w)
+	if queue.Len() == limit {
+		ws.forget(queue.Front().Value.(*writer))
+	}
+	w.place = queue.PushBack(w)
+	ws.byName[string(w.Name)] = w
+}
+
+func (ws *writers) forget(w *writer) {
+	queue, _ := ws.queueOf(w)
+	queue.Remove(w.place)
+	delete(ws.byName, string(w.Name))
+}
+
+func (ws *writers) open(p publish, version row.Version) error {
+	w := ws.byName[string(p.writer)]
 	if w != nil && w.Epoch > p.Epoch {
 		return w.fenced(p)
 	}
-	if w == nil && len(ws) == maxWriters {
-		delete(ws, string(slices.MinFunc(ws.list(), byActivity).Name))
-	}
 	if w == nil || w.Epoch < p.Epoch {
-		ws[string(p.writer)] = &writer{Name: slices.Clone(p.writer), Epoch: p.Epoch, Active: version}
+		ws.remember(&writer{Name: slices.Clone(p.writer), Epoch: p.Epoch, Active: version})
 	}
 	return nil
 }
 
 // admit records p under the given version, unless p is a retry: then it returns the original's.
-func (ws writers) admit(p publish, version row.Version) (row.Version, error) {
-	w := ws[string(p.writer)]
+func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
+	w := ws.byName[string(p.writer)]
 	if w == nil || w.Epoch < p.Epoch {
 		return 0, fmt.Errorf("stamp: %w, or was never opened: %q has no epoch %d: call OpenWriter", ErrFenced, p.writer, p.Epoch)
 	}
@@ -79,8 +126,8 @@ func (ws writers) admit(p publish, version row.Version) (row.Version, error) {
 	case p.After > last:
 		return 0, fmt.Errorf("after: %w: send sequence %d again, and then this one", ErrEarly, p.After)
 	}
-	w.Active = version
-	w.Recent = append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
+	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
+	ws.remember(&writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent})
 	return version, nil
 }
 
@@ -89,9 +136,9 @@ func (w *writer) fenced(p publish) error {
 }
 
 // list returns copies that later entries do not change: receipts are only ever appended.
-func (ws writers) list() []writer {
-	all := make([]writer, 0, len(ws))
-	for _, w := range ws {
+func (ws *writers) list() []writer {
+	all := make([]writer, 0, len(ws.byName))
+	for _, w := range ws.byName {
 		all = append(all, *w)
 	}
 	return all
