@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The last bytes](the-last-bytes.md)
 - [Hot rows starved at a cold start](a-cold-start.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
+- [A restarted leader dates rows by its receiver's marks](dating-after-a-restart.md)
 - [Routes through other regions](routes.md)
 - [What losing a neighbour costs the others](losing-a-neighbour.md)
 - [Lending a relay's share](lending-a-relays-share.md)

@@ -9,30 +9,57 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// A deadline counts from when the row's floor was current. A node that has
-// restarted has no marks for that time, but its receiver knows the age of its
-// own frontier, and versions rise about evenly with time. So floors are dated
-// along a line from that frontier to ours. The guess only orders rows; it proves nothing.
-type dating struct{ from, to frontier.Mark }
+// A row's deadline counts from when its floor was current, which the sender reads from its
+// timeline. A sender that has restarted has no marks for that time. Its receiver does, so a
+// subscription to another site carries some of them. They only order rows, and prove nothing.
+//
+// Versions must not be used to fill the gaps between marks. They follow a wall clock: after
+// a step of an hour, rows that had waited for 8 minutes would seem to be one minute old.
+// A floor is dated at the mark below it, which is also all that the receiver can prove.
 
-func newDating(now time.Duration, ours row.Version, request *wire.Subscribe) dating {
-	if request.AgeMs == 0 {
-		return dating{}
+// maxHints is how many marks a subscription carries. They are spread evenly over
+// time, so a row seems older than it is by a small part of the frontier's age.
+const maxHints = 32
+
+// AddHints tells a sender how old this copy's frontier is, and the versions above it.
+func (p *Partition) AddHints(now time.Duration, request *wire.Subscribe) {
+	previous := frontier.Mark{Version: p.Rows.Frontier, AsOf: p.Timeline.AsOf(p.Rows.Frontier)}
+	marks := p.Timeline.After(previous.AsOf)
+	if previous.AsOf != frontier.Never {
+		request.AgeMs = frontier.Age(previous, now) + 1
 	}
-	return dating{
-		from: frontier.Mark{Version: row.Version(request.Frontier), AsOf: frontier.Anchor(request.AgeMs, now)},
-		to:   frontier.Mark{Version: ours, AsOf: now},
+	if len(marks) == 0 {
+		return
 	}
+	spacing := (marks[len(marks)-1].AsOf - marks[0].AsOf) / (maxHints - 2)
+	for i, mark := range marks {
+		if i == 0 || i == len(marks)-1 || mark.AsOf-previous.AsOf > spacing {
+			request.MarkVersions = append(request.MarkVersions, uint64(mark.Version-previous.Version))
+			request.MarkAgesMs = append(request.MarkAgesMs, frontier.Age(mark, now))
+			previous = mark
+		}
+	}
+}
+
+// hintsOf is the inverse of AddHints.
+func hintsOf(now time.Duration, request *wire.Subscribe) (hints frontier.Timeline) {
+	version := row.Version(request.Frontier)
+	if request.AgeMs != 0 {
+		hints.Add(frontier.Mark{Version: version, AsOf: frontier.Anchor(request.AgeMs, now)})
+	}
+	for i := range min(len(request.MarkVersions), len(request.MarkAgesMs), maxHints) {
+		version += row.Version(request.MarkVersions[i])
+		hints.Add(frontier.Mark{Version: version, AsOf: frontier.Anchor(request.MarkAgesMs[i], now)})
+	}
+	return hints
 }
 
 // born returns when a receiver at a floor began to lack changes, or frontier.Never.
 func (f *Feed) born(floor row.Version) time.Duration {
-	from, to := f.dating.from, f.dating.to
-	if proved := f.partition.Timeline.AsOf(floor); proved != frontier.Never || floor < from.Version || to.Version <= from.Version {
+	if proved := f.partition.Timeline.AsOf(floor); proved != frontier.Never {
 		return proved
 	}
-	along := min(1, float64(floor-from.Version)/float64(to.Version-from.Version))
-	return from.AsOf + time.Duration(along*float64(to.AsOf-from.AsOf))
+	return f.hints.AsOf(floor)
 }
 
 // LackedSince returns when the deadlines of the oldest waiting row began, or frontier.Never.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/paged"
@@ -41,7 +42,8 @@ type Feed struct {
 	// strangers is the newest version at which the receiver may have a row that we did not have yet.
 	strangers row.Version
 	sender    *Sender
-	dating    dating
+	// hints are marks from the receiver, for floors that are older than all of ours.
+	hints frontier.Timeline
 	// deliveries is what the next note will say; see TakeDeliveries.
 	deliveries []byte
 	noted      bool

@@ -51,7 +51,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 			return nil, err
 		}
 	}
-	f.ahead, f.dating = nil, newDating(now, rows.Frontier, request)
+	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.strangers = theirs, max(f.strangers, theirs)
 	f.catchUp(theirs)
 	f.requeue(now)

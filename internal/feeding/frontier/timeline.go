@@ -35,6 +35,8 @@ const (
 // Timeline is a node's marks for one partition. It usually runs ahead of the
 // node's frontier, and so can date the frontier whoever feeds it next.
 //
+// The zero value is empty, and keeps marks however close together.
+//
 // Invariant: marks rise strictly in both version and time.
 type Timeline struct {
 	marks   []Mark

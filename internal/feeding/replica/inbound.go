@@ -38,8 +38,8 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.partition.Subscribe()
 	request.Preferred = c.preferred() && slices.ContainsFunc(c.inbound, func(in *inbound) bool { return c.isOurRelay(in.peer) })
-	if age := c.age(now, c.partition.Rows.Frontier); age != UnknownAge {
-		request.AgeMs = uint64(age/time.Millisecond) + 1
+	if !peer.local() {
+		c.partition.AddHints(now, request)
 	}
 	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
 	c.inbound = append(c.inbound, in)

@@ -586,7 +586,11 @@ type Subscribe struct {
 	// Whether this relay displaces its sibling as the region's receiver.
 	Preferred bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
 	// The frontier's proved age, or zero if there is no proof. It is a hint, for deadlines.
-	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Some of the receiver's marks above its frontier, as further hints. They are as in
+	// Progress, but count from `frontier`, and back from when this message was made.
+	MarkVersions  []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
+	MarkAgesMs    []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +658,20 @@ func (x *Subscribe) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Subscribe) GetMarkVersions() []uint64 {
+	if x != nil {
+		return x.MarkVersions
+	}
+	return nil
+}
+
+func (x *Subscribe) GetMarkAgesMs() []uint64 {
+	if x != nil {
+		return x.MarkAgesMs
+	}
+	return nil
 }
 
 type Unsubscribe struct {
@@ -2027,13 +2045,16 @@ const file_wire_proto_rawDesc = "" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
-	"\x04body\"\x8c\x01\n" +
+	"\x04body\"\xd3\x01\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
 	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\r\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12#\n" +
+	"\rmark_versions\x18\x06 \x03(\x04R\fmarkVersions\x12 \n" +
+	"\fmark_ages_ms\x18\a \x03(\x04R\n" +
+	"markAgesMs\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
 	"\x05Hurry\"\x8c\x01\n" +
 	"\x05Start\x12\x1a\n" +
