@@ -13,11 +13,11 @@ import (
 )
 
 type certsCommand struct {
-	Config string   `required:"" placeholder:"FILE" help:"The cluster's configuration."`
-	Out    string   `required:"" placeholder:"FOLDER" help:"Where the authority and the credentials are kept. It is made if need be."`
-	Days   int      `default:"365" help:"How long a new certificate lasts."`
-	Renew  bool     `help:"Renew every certificate, and not only those with under a third of --days left."`
-	Host   []string `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
+	Config string    `required:"" placeholder:"FILE" help:"The cluster's configuration."`
+	Out    localPath `required:"" placeholder:"FOLDER" help:"Where the authority and the credentials are kept. It is made if need be."`
+	Days   int       `default:"365" help:"How long a new certificate lasts."`
+	Renew  bool      `help:"Renew every certificate, and not only those with under a third of --days left."`
+	Host   []string  `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
 }
 
 func (*certsCommand) Help() string {
@@ -38,7 +38,7 @@ func (c *certsCommand) Run() error {
 	if c.Days < 1 || c.Days > 3650 {
 		return errors.New("--days: use 1 to 3650")
 	}
-	authority, err := trust.OpenAuthority(c.Out, cluster.Cluster)
+	authority, err := trust.OpenAuthority(string(c.Out), cluster.Cluster)
 	if err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}
@@ -56,7 +56,7 @@ func (c *certsCommand) Run() error {
 		if signed {
 			outcome = "signed"
 		}
-		fmt.Printf("%-6s  %s\n", outcome, trust.Folder(c.Out, identity))
+		fmt.Printf("%-6s  %s\n", outcome, trust.Folder(string(c.Out), identity))
 	}
 	fmt.Printf("Copy each folder to where it is used, and name it with --tls. Keep the authority in %s to yourself.\n", c.Out)
 	return nil

@@ -12,9 +12,9 @@ import (
 
 type exportCommand struct {
 	originFlags
-	Folder   string   `arg:"" help:"Where to write the snapshot."`
-	Table    []string `placeholder:"NAME" help:"Only this table. Otherwise all."`
-	FileSize string   `default:"64MiB" help:"About how large each file is. Six are in memory at a time."`
+	Folder   localPath `arg:"" help:"The local folder to write the snapshot in."`
+	Table    []string  `placeholder:"NAME" help:"Only this table. Otherwise all."`
+	FileSize string    `default:"64MiB" help:"About how large each file is. Six are in memory at a time."`
 }
 
 func (*exportCommand) Help() string {
@@ -32,7 +32,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	folder, err := disk.OS(c.Folder)
+	folder, err := disk.OS(string(c.Folder))
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 type importCommand struct {
 	originFlags
-	Paths  []string          `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
+	Paths  []localPath       `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
 	Table  []string          `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
 	Rename map[string]string `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
 	Others snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
@@ -39,7 +39,10 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	defer origin.Close()
 	progress, stop := showProgress()
 	job := snapshot.Import{
-		Origin: origin, Paths: c.Paths, Tables: c.Table, Renames: c.Rename, Others: c.Others, BytesPerSecond: float64(rate) / 8, Progress: progress,
+		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, BytesPerSecond: float64(rate) / 8, Progress: progress,
+	}
+	for _, path := range c.Paths {
+		job.Paths = append(job.Paths, string(path))
 	}
 	if !c.DryRun {
 		job.Open = c.openWriter

@@ -17,10 +17,10 @@ import (
 
 // listedNodeFlags start a node that the configuration lists.
 type listedNodeFlags struct {
-	Config string `required:"" placeholder:"FILE" help:"The cluster's configuration. It is read again when it changes."`
-	Name   string `required:"" help:"This node's name in the configuration."`
-	Data   string `required:"" placeholder:"FOLDER" help:"Where this node keeps its data. It is made if need be."`
-	Listen string `placeholder:"HOST:PORT" help:"Where to listen, if not at the address in the configuration."`
+	Config string    `required:"" placeholder:"FILE" help:"The cluster's configuration. It is read again when it changes."`
+	Name   string    `required:"" help:"This node's name in the configuration."`
+	Data   localPath `required:"" placeholder:"FOLDER" help:"Where this node keeps its data. It is made if need be."`
+	Listen string    `placeholder:"HOST:PORT" help:"Where to listen, if not at the address in the configuration."`
 	securityFlags
 	logFlags
 }
@@ -30,7 +30,7 @@ type originCommand struct{ listedNodeFlags }
 func (c *originCommand) Run(ctx context.Context) error {
 	log := c.logger()
 	outliveHangups()
-	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: c.Data, Listen: c.Listen, Security: c.security(log), Log: log})
+	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
 }
 
 type relayCommand struct{ listedNodeFlags }
@@ -38,17 +38,17 @@ type relayCommand struct{ listedNodeFlags }
 func (c *relayCommand) Run(ctx context.Context) error {
 	log := c.logger()
 	outliveHangups()
-	return relay.Run(ctx, relay.Options{ConfigPath: c.Config, Name: c.Name, Data: c.Data, Listen: c.Listen, Security: c.security(log), Log: log})
+	return relay.Run(ctx, relay.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
 }
 
 type hostCommand struct {
-	Region    string `required:"" help:"The region to serve."`
-	Shard     string `required:"" placeholder:"INDEX/COUNT" help:"The part of the model to hold: 0/1 for all of it, 0/4 to 3/4 for its quarters."`
-	Relay     string `required:"" placeholder:"HOST:PORT,..." help:"Any relays of the region. They tell the host all else that it needs."`
-	Data      string `required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
-	Listen    string `required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
-	Advertise string `placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
-	Name      string `help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
+	Region    string    `required:"" help:"The region to serve."`
+	Shard     string    `required:"" placeholder:"INDEX/COUNT" help:"The part of the model to hold: 0/1 for all of it, 0/4 to 3/4 for its quarters."`
+	Relay     string    `required:"" placeholder:"HOST:PORT,..." help:"Any relays of the region. They tell the host all else that it needs."`
+	Data      localPath `required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
+	Listen    string    `required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
+	Advertise string    `placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
+	Name      string    `help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
 	securityFlags
 	logFlags
 }
@@ -61,7 +61,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	log := c.logger()
 	outliveHangups()
 	return host.Run(ctx, host.Options{
-		Region: c.Region, Shard: shard, Relay: c.Relay, Data: c.Data,
+		Region: c.Region, Shard: shard, Relay: c.Relay, Data: string(c.Data),
 		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
 	})
 }
