@@ -52,6 +52,7 @@ test-python: build .venv/.test ## Run only the Python client's tests
 test-torch: build .venv/.torch ## Check and test the Python code that needs PyTorch and TorchRec, which take 6 GB
 	$(MYPY) python/src python/examples
 	OMP_NUM_THREADS=1 $(PYTEST) python/tests/torch
+	go test -count 1 -tags torch -run TestTheReadmesPython ./e2e
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python ## Check format, lint, modules, generated code and other platforms
 
@@ -73,8 +74,8 @@ verify-format: bin/.tools
 	bin/buf format --diff --exit-code
 
 verify-lint: bin/.tools
-	go vet -tags alerts,browser,safetensors ./...
-	bin/staticcheck -tags alerts,browser,safetensors ./...
+	go vet -tags alerts,browser,safetensors,torch ./...
+	bin/staticcheck -tags alerts,browser,safetensors,torch ./...
 	bin/buf lint
 
 verify-modules:

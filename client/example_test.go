@@ -41,7 +41,7 @@ func ExamplePublisher() {
 
 func ExampleReader() {
 	ctx := context.Background()
-	reader, err := client.NewReader(ctx, []string{"10.1.0.1:7400", "10.1.0.2:7400"})
+	reader, err := client.NewReader(ctx, []string{"10.0.0.1:7401", "10.0.0.2:7401"})
 	if err != nil {
 		log.Fatal(err)
 	}
