@@ -22,9 +22,12 @@ func workloads(t testing.TB) []workload {
 	for _, step := range []float64{0.001, 0.01, 0.03, 0.1, 0.3} {
 		all = append(all, workload{fmt.Sprint("gaussian-", step), synthetic(2000, 128, gaussianSteps(step))})
 	}
+	for _, exponent := range []int{-9, -11} {
+		all = append(all, workload{fmt.Sprint("rounded-2^", exponent), onGrids(synthetic(2000, 128, referenceSteps), steady(exponent))})
+	}
 	if *ratings != "" {
 		events := readRatings(t)
-		all = append(all, workload{"adagrad-0.005", adagrad(events, 0.005)}, workload{"adagrad-0.05", adagrad(events, 0.05)})
+		all = append(all, workload{"adagrad-0.005", adagrad(events, 0.005, 64)}, workload{"adagrad-0.05", adagrad(events, 0.05, 64)})
 	}
 	return all
 }
@@ -89,10 +92,15 @@ func (r *replay) Base(first, last row.Key) (row.Row, bool) {
 func BenchmarkMeasure(b *testing.B) {
 	for _, format := range []row.Format{row.FP16, row.Int8} {
 		s := newSample(format, synthetic(1, 128, mixedSteps))
-		b.Run(format.String(), func(b *testing.B) {
-			for b.Loop() {
-				Measure(s.table, s.changes[0].Base, s.changes[0].Value)
-			}
-		})
+		b.Run(format.String(), func(b *testing.B) { benchmarkMeasure(b, s) })
+	}
+	rounded := newSample(row.FP16, onGrids(synthetic(1, 128, mixedSteps), steady(-10)))
+	b.Run("rounded", func(b *testing.B) { benchmarkMeasure(b, rounded) })
+}
+
+func benchmarkMeasure(b *testing.B, s sample) {
+	b.ReportAllocs()
+	for b.Loop() {
+		Measure(s.table, s.changes[0].Base, s.changes[0].Value)
 	}
 }

@@ -42,6 +42,11 @@ func drawValues(t *rapid.T, table row.Table) (base, value []byte) {
 			after[i] += float32(step * random.NormFloat64() * math.Exp(tails*random.NormFloat64()))
 		}
 	}
+	if rapid.Bool().Draw(t, "rounded") {
+		grid := math.Ldexp(size, rapid.IntRange(-14, 1).Draw(t, "grid"))
+		before = roundTo(before, grid*rapid.SampledFrom([]float64{1, 1, 0, 0.5, 2, 64}).Draw(t, "earlier grid"))
+		after = roundTo(after, grid)
+	}
 	base, value = weight.Pack(nil, table.Format(), before), weight.Pack(nil, table.Format(), after)
 	for range rapid.SampledFrom([]int{0, 0, 1, 8, 4 * len(base)}).Draw(t, "scribbles") {
 		target := [][]byte{base, value}[random.IntN(2)]
@@ -196,6 +201,10 @@ func FuzzDecode(f *testing.F) {
 	var samples []sample
 	for _, format := range formats {
 		s := newSample(format, slices.Concat(synthetic(2, 21, mixedSteps), synthetic(2, 21, sparseSteps), synthetic(2, 21, heavySteps)))
+		rounded := newSample(format, onGrids(synthetic(6, 21, mixedSteps), drifting))
+		rounded.changes[0].Base = nil
+		f.Add(uint8(len(samples)), (&Encoder{Compress: true}).Append(nil, rounded.table, rounded.changes))
+		samples = append(samples, rounded)
 		s.changes[0].Base, s.changes[1].Prefix = nil, 0
 		f.Add(uint8(len(samples)), (&Encoder{Compress: true}).Append(nil, s.table, s.changes))
 		samples = append(samples, s)

@@ -15,9 +15,11 @@ import (
 // Encoder makes blocks. The zero value is ready. It is not safe for concurrent use.
 type Encoder struct {
 	// Compress asks for rows without a base to be coded too. That saves about
-	// a sixth of an fp16 row and takes several times as long as copying it, so
-	// it pays only where bytes are scarce.
+	// a sixth of an exact fp16 row and half of a rounded one. It takes several times as
+	// long as copying, so it pays only where bytes are scarce.
 	Compress bool
+	// IgnoreGrids writes blocks for a release that knows nothing of grids. Rounded rows then cost as much as exact ones.
+	IgnoreGrids bool
 
 	checksum
 	stack   bitstack.Writer
@@ -63,6 +65,7 @@ func (e *Encoder) pushValues(t row.Table, changes []*Change) {
 			prefetch.Bytes(c.Value)
 		}
 	}
+	e.deltas.IgnoreGrids = e.IgnoreGrids
 	e.deltas.Start(&e.stack, t)
 	for i := len(changes) - 1; i >= 0; i-- {
 		switch c := changes[i]; {

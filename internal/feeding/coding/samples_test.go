@@ -25,6 +25,8 @@ var formats = []row.Format{row.FP16, row.BF16, row.FP32, row.Int8}
 type update struct {
 	before, after []float32
 	deviation     float64 // of the step, if that is Gaussian
+	// gridBefore and gridAfter are the steps that the row was rounded to, or zero.
+	gridBefore, gridAfter float64
 }
 
 // stepper returns a row's deviation, and a source of its steps in units of that.
@@ -87,8 +89,7 @@ func readRatings(t testing.TB) (events []rating) {
 }
 
 // adagrad factorises the ratings with row-wise Adagrad, and returns what the last 2,000 changed.
-func adagrad(events []rating, rate float64) []update {
-	const dimension = 64
+func adagrad(events []rating, rate float64, dimension int) []update {
 	type embedding struct {
 		weights []float32
 		squares float64
@@ -113,7 +114,7 @@ func adagrad(events []rating, rate float64) []update {
 		others := [2][]float32{slices.Clone(pair[1].weights), slices.Clone(pair[0].weights)}
 		miss := 1/(1+math.Exp(-dot(others[0], others[1]))) - float64(min(event.stars/8, 1))
 		for side, e := range pair {
-			e.squares += miss * miss * dot(others[side], others[side]) / dimension
+			e.squares += miss * miss * dot(others[side], others[side]) / float64(dimension)
 			for i, other := range others[side] {
 				e.weights[i] -= float32(rate * miss * float64(other) / math.Sqrt(e.squares))
 			}
@@ -212,12 +213,12 @@ func entropy(format row.Format, updates []update) (perRow float64) {
 		return x*math.Erfc(-x/math.Sqrt2)/2 + math.Exp(-x*x/2)/math.Sqrt(2*math.Pi)
 	}
 	for _, u := range updates {
-		from, fromSpacing := rounded(format, u.before)
-		to, toSpacing := rounded(format, u.after)
+		from, fromSpacing := rounded(format, u.before, u.gridBefore)
+		to, toSpacing := rounded(format, u.after, u.gridAfter)
 		for i := range from {
 			x, a, b := -math.Abs(to[i]-from[i])/u.deviation, fromSpacing[i]/u.deviation/2, toSpacing[i]/u.deviation/2
 			chance := 2 * b * math.Exp(-x*x/2) / math.Sqrt(2*math.Pi)
-			if min(a, b) > 1e-3 {
+			if min(a, b) > 1e-3 || u.gridBefore+u.gridAfter != 0 && min(a, b) > 1e-9 {
 				chance = (integral(x+a+b) - integral(x+a-b) - integral(x-a+b) + integral(x-a-b)) / (2 * a)
 			}
 			perRow -= math.Log2(chance) / 8 / float64(len(updates))
@@ -227,12 +228,12 @@ func entropy(format row.Format, updates []update) (perRow float64) {
 }
 
 // rounded returns the weights as the format holds them, and the spacing of its values there.
-func rounded(format row.Format, weights []float32) (values, spacings []float64) {
+func rounded(format row.Format, weights []float32, grid float64) (values, spacings []float64) {
 	packed := weight.Pack(nil, format, weights)
 	for _, w := range weight.Unpack(nil, format, packed) {
 		exponent := max(math.Ilogb(float64(w)), -126)
 		spacing := map[row.Format]int{row.FP32: exponent - 23, row.BF16: exponent - 7, row.FP16: max(exponent, -14) - 10}
-		values, spacings = append(values, float64(w)), append(spacings, math.Ldexp(1, spacing[format]))
+		values, spacings = append(values, float64(w)), append(spacings, max(math.Ldexp(1, spacing[format]), grid))
 		if format == row.Int8 {
 			_, grid := weight.SplitInt8(packed)
 			spacings[len(spacings)-1] = float64(grid.Scale)

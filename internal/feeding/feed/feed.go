@@ -201,7 +201,8 @@ func (f *Feed) noteAhead(name rowName, version row.Version) {
 
 // enter adds and queues a row that has no base.
 func (f *Feed) enter(now time.Duration, entry lack) {
-	item := priority.Item{Ref: entry.ref, Born: f.born(entry.floor), Bytes: rawBytes(f.partition.row(entry.ref))}
+	table := f.partition.table(entry.ref).ID()
+	item := priority.Item{Ref: entry.ref, Born: f.born(entry.floor), Bytes: f.bytesWithoutBase(table, f.partition.row(entry.ref))}
 	f.schedule(now, f.add(entry), item)
 }
 

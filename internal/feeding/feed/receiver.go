@@ -54,7 +54,7 @@ type Context struct {
 
 // Subscribe begins a session, and returns its first message.
 func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
-	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest())}
+	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest()), KnowsGrids: true}
 	for _, table := range p.Rows.Tables() {
 		request.Tables = append(request.Tables, uint64(table.ID()))
 	}

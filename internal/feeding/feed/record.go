@@ -4,6 +4,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // change is one write, on its way past all of a partition's feeds.
@@ -94,7 +95,17 @@ func (f *Feed) shareBase(c *change) base {
 	return c.base
 }
 
+// measure returns what the queue needs to know of a change, given the receiver's base.
 func (f *Feed) measure(c *change, from base) priority.Item {
+	item := f.measureOnce(c, from)
+	if from == 0 {
+		item.Bytes = f.bytesWithoutBase(c.table, c.new)
+	}
+	return item
+}
+
+// measureOnce does the part of measure that is the same for all feeds with that base.
+func (f *Feed) measureOnce(c *change, from base) priority.Item {
 	if c.measured.Bytes > 0 && c.measuredBase == from {
 		return c.measured
 	}
@@ -104,7 +115,7 @@ func (f *Feed) measure(c *change, from base) priority.Item {
 	} else {
 		item.Bytes = rawBytes(c.new)
 		if !c.table.Dense() {
-			item.Distance, _ = coding.Measure(c.table, c.old.Value, c.new.Value)
+			item.Distance = weight.Compare(c.table.Format(), c.old.Value, c.new.Value).Squares
 		}
 	}
 	if c.new.Deleted() {
@@ -116,5 +127,14 @@ func (f *Feed) measure(c *change, from base) priority.Item {
 
 const keyAndVersionBytes = 10
 
-// rawBytes is about what a row costs with no base.
+// bytesWithoutBase is about what a row costs this feed with no base.
+func (f *Feed) bytesWithoutBase(table row.Table, r row.Row) int {
+	if !f.delta || table.Dense() {
+		return rawBytes(r)
+	}
+	_, bytes := coding.Measure(table, nil, r.Value)
+	return bytes
+}
+
+// rawBytes is about what a row costs if it is not coded.
 func rawBytes(r row.Row) int { return keyAndVersionBytes + len(r.Value) }

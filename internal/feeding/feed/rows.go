@@ -90,7 +90,8 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 			changes[i].Prefix = max(least, table.TellingBits(changes[i].Key))
 		}
 	}
-	scratch.changes, scratch.encoder.Compress = changes, f.delta
+	scratch.changes = changes
+	scratch.encoder.Compress, scratch.encoder.IgnoreGrids = f.delta, !s.knowsGrids
 	scratch.block = scratch.encoder.Append(scratch.block[:0], table.ID(), changes)
 	rows := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clone(scratch.block)}
 	if slices.ContainsFunc(chosen, func(entry lack) bool { return entry.base != 0 }) {

@@ -31,6 +31,8 @@ type Sender struct {
 	// sent counts the messages that carry rows. In a convoy, levelAt is that count when the outbox was last empty.
 	sent, levelAt     uint64
 	drained, restored bool
+	// knowsGrids says that the receiver can decode rows that are coded on a grid.
+	knowsGrids bool
 }
 
 // Pace is what the connection can take.
@@ -57,12 +59,13 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
 	f.sender = &Sender{
-		feed:      f,
-		outbox:    []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
-		opening:   newComparison(rows, scope{above: theirs, all: theirs < rows.Horizon}),
-		promised:  theirs,
-		horizon:   rows.Horizon,
-		marksSent: f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
+		feed:       f,
+		outbox:     []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
+		opening:    newComparison(rows, scope{above: theirs, all: theirs < rows.Horizon}),
+		promised:   theirs,
+		knowsGrids: request.KnowsGrids,
+		horizon:    rows.Horizon,
+		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
 	return f.sender, nil
 }

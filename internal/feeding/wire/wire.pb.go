@@ -589,8 +589,10 @@ type Subscribe struct {
 	AgeMs uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Some of the receiver's marks above its frontier, as further hints. They are as in
 	// Progress, but count from `frontier`, and back from when this message was made.
-	MarkVersions  []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
-	MarkAgesMs    []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
+	MarkVersions []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
+	MarkAgesMs   []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
+	// The receiver can decode rows that are coded on a grid. An older release cannot.
+	KnowsGrids    bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,13 @@ func (x *Subscribe) GetMarkAgesMs() []uint64 {
 		return x.MarkAgesMs
 	}
 	return nil
+}
+
+func (x *Subscribe) GetKnowsGrids() bool {
+	if x != nil {
+		return x.KnowsGrids
+	}
+	return false
 }
 
 type Unsubscribe struct {
@@ -2045,7 +2054,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
-	"\x04body\"\xd3\x01\n" +
+	"\x04body\"\xf4\x01\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -2054,7 +2063,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12#\n" +
 	"\rmark_versions\x18\x06 \x03(\x04R\fmarkVersions\x12 \n" +
 	"\fmark_ages_ms\x18\a \x03(\x04R\n" +
-	"markAgesMs\"\r\n" +
+	"markAgesMs\x12\x1f\n" +
+	"\vknows_grids\x18< \x01(\bR\n" +
+	"knowsGrids\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
 	"\x05Hurry\"\x8c\x01\n" +
 	"\x05Start\x12\x1a\n" +

@@ -20,9 +20,9 @@ type codes struct {
 }
 
 const (
-	// gridBytes is the size of the scale and bias that end a row.
-	gridBytes = 8
-	maxCode   = math.MaxUint8
+	// trailerBytes is the size of the scale and bias that end a row.
+	trailerBytes = 8
+	maxCode      = math.MaxUint8
 )
 
 func (c *codes) maxScale() scale { return levels - 1 + 7*octave }

@@ -11,30 +11,49 @@ import (
 )
 
 // The columns that describe a run of rows. Only int8 has the last two: how far
-// the bits of the grid's scale and bias moved, for each row with a base.
+// the bits of the scale and bias moved, for each row with a base.
 const (
 	formColumn = iota // the shape, plus shapes if the row lists its places
 	scaleColumn
 	countColumn // of the places, for each row that lists them
-	gridScaleColumn
-	gridBiasColumn
+	trailerScaleColumn
+	trailerBiasColumn
 	columns
 )
 
+// withGrids is added to the form of every row in a run that has a gridList, which
+// then follows the columns. A run of exact rows has none, and pays nothing for it.
+const withGrids = 2 * uint64(shapes)
+
 // Encoder pushes a run of rows of one table. The zero value is ready for Start.
 type Encoder struct {
+	// IgnoreGrids codes every row as exact, for a decoder that knows nothing of grids.
+	IgnoreGrids bool
+
 	stack   *bitstack.Writer
 	table   row.Table
 	lattice lattice
 	state   ans.State
 	columns [columns][]uint64
 
-	all, some words // the row, and its weights that moved
+	// pushed is the rows of the run so far.
+	pushed []pushedRow
+	grids  gridList
+
+	// grid is that of the row being pushed. All words and scales are measured on it.
+	grid      grid
+	all, some words  // the row, and its weights that moved
+	rounded   []byte // its base, on its grid
 	places    places
 	parts     parts
 	// parted says which words and cells parts was last made from.
 	parted  parting
 	scratch []bitstack.Field
+}
+
+type pushedRow struct {
+	grid grid
+	base []byte
 }
 
 type parting struct {
@@ -53,10 +72,14 @@ func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 }
 
 // Push pushes value, given base, which may be nil for a row of zeros. If that
-// would save nothing, it pushes nothing and returns false.
+// would save nothing, it pushes nothing and returns false. The base must not change before Finish.
 func (e *Encoder) Push(base, value []byte) bool {
 	e.load(base, value)
-	best := e.choose(e.lattice.moved(&e.all, base, value))
+	nearestBase := base
+	if f, isFloat := e.lattice.(*floats); isFloat && !e.IgnoreGrids {
+		nearestBase = e.moveToGrid(f, f.gridOf(e.all.values), base)
+	}
+	best := e.choose(e.lattice.moved(&e.all, nearestBase, value))
 	height, state := e.stack.Height(), e.state
 	e.pushWeights(best)
 	if e.stack.Height()-height+describeBits >= 8*uint(len(value)-e.table.Format().Bytes(0)) {
@@ -71,7 +94,26 @@ func (e *Encoder) Push(base, value []byte) bool {
 func (e *Encoder) load(base, value []byte) {
 	e.lattice.load(&e.all, base, value)
 	e.lattice.widen(e.all.values, value)
-	e.parted = parting{}
+	e.parted, e.grid = parting{}, exact
+}
+
+// moveToGrid rewrites the loaded row on a grid that its value lies on. It returns the base rounded to that grid.
+func (e *Encoder) moveToGrid(f *floats, g grid, base []byte) (rounded []byte) {
+	e.grid = g
+	if g == exact {
+		return base
+	}
+	baseIsFiner := f.coarsestGrid(e.all.bases) < g
+	f.contract(e.all.bases, g)
+	f.contract(e.all.values, g)
+	if !baseIsFiner {
+		return base
+	}
+	e.some.bases = append(e.some.bases[:0], e.all.bases...)
+	f.expand(e.some.bases, g)
+	e.rounded = resize(e.rounded, len(base))
+	f.narrow(e.rounded, e.some.bases)
+	return e.rounded
 }
 
 func (e *Encoder) split(w *words, s scale) {
@@ -106,19 +148,21 @@ func (e *Encoder) describe(c choice, base, value []byte) {
 		e.columns[countColumn] = append(e.columns[countColumn], uint64(len(e.places)))
 	}
 	e.columns[formColumn] = append(e.columns[formColumn], form)
-	e.columns[scaleColumn] = append(e.columns[scaleColumn], uint64(c.scale))
+	// Rows on different grids move by like amounts, so a scale is named in the format's units.
+	e.columns[scaleColumn] = append(e.columns[scaleColumn], uint64(c.scale+e.grid.octaves()))
+	e.pushed = append(e.pushed, pushedRow{e.grid, base})
 	if e.table.Format() == row.Int8 {
-		e.pushGrid(base, value)
+		e.pushTrailer(base, value)
 	}
 }
 
-func (e *Encoder) pushGrid(base, value []byte) {
-	at := len(value) - gridBytes
+func (e *Encoder) pushTrailer(base, value []byte) {
+	at := len(value) - trailerBytes
 	if base == nil {
-		e.stack.Push(binary.LittleEndian.Uint64(value[at:]), 8*gridBytes)
+		e.stack.Push(binary.LittleEndian.Uint64(value[at:]), 8*trailerBytes)
 		return
 	}
-	for c := gridScaleColumn; c <= gridBiasColumn; c, at = c+1, at+4 {
+	for c := trailerScaleColumn; c <= trailerBiasColumn; c, at = c+1, at+4 {
 		moved := binary.LittleEndian.Uint32(value[at:]) - binary.LittleEndian.Uint32(base[at:])
 		e.columns[c] = append(e.columns[c], bitstack.Fold(int32(moved)))
 	}
@@ -130,8 +174,24 @@ func (e *Encoder) Finish() {
 		return
 	}
 	e.state.Push(e.stack)
+	if slices.ContainsFunc(e.pushed, func(r pushedRow) bool { return r.grid != exact }) {
+		e.pushGrids(e.lattice.(*floats))
+	}
+	clear(e.pushed)
+	e.pushed = e.pushed[:0]
 	for _, values := range slices.Backward(e.columns[:]) {
 		slices.Reverse(values)
 		column.Push(e.stack, values)
+	}
+}
+
+func (e *Encoder) pushGrids(f *floats) {
+	for _, r := range slices.Backward(e.pushed) {
+		f.load(&e.all, r.base, nil)
+		e.grids.add(r.grid, f.gridOf(e.all.bases))
+	}
+	e.grids.push(e.stack)
+	for i := range e.columns[formColumn] {
+		e.columns[formColumn][i] += withGrids
 	}
 }

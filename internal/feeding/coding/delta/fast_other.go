@@ -2,6 +2,8 @@
 
 package delta
 
+import "math"
+
 // Without assembly, plain Go does all of the work.
 
 func (r ruler) splitFast(*words, *parts) int    { return 0 }
@@ -11,6 +13,11 @@ func widenFast([]uint32, []byte) int            { return 0 }
 func loadFast([]uint32, []byte) int             { return 0 }
 func storeFast([]byte, []uint32) int            { return 0 }
 func narrowFast([]byte, []uint32) int           { return 0 }
+
+func (r ruler) coarsestGridFast([]uint32) (int, uint32)     { return 0, math.MaxUint32 }
+func (r ruler) spacingsFast([]uint32) (int, uint32, uint32) { return 0, 0, 0 }
+func (r ruler) contractFast([]uint32) int                   { return 0 }
+func (r ruler) expandFast([]uint32) int                     { return 0 }
 
 func regridFast([]uint32, int64, int64) int             { return 0 }
 func movedFast(*words) (done int, sizes, squares int64) { return 0, 0, 0 }

@@ -38,14 +38,19 @@ type ruler struct{ shift, mantissaBits, signBit uint32 }
 
 func (f *floats) ruler(s scale) ruler {
 	shift, _ := s.cells()
-	return ruler{shift: shift, mantissaBits: f.mantissaBits, signBit: f.exponentBits + f.mantissaBits}
+	return f.gridRuler(grid(shift))
+}
+
+// unpack returns a word without its sign, and the spacing of values there as a shift of the unit.
+func (r ruler) unpack(word uint32) (magnitude, spacing uint32) {
+	magnitude = word &^ (1 << (r.signBit & 31))
+	return magnitude, max(magnitude>>(r.mantissaBits&31), 1) - 1
 }
 
 // locate returns a word's cell and context, and how many of its low bits the
 // cell leaves open. If that is more than a mantissa, the cell touches zero.
 func (r ruler) locate(word uint32) (cell int32, context, open uint32) {
-	magnitude := word &^ (1 << (r.signBit & 31))
-	spacing := max(magnitude>>(r.mantissaBits&31), 1) - 1 // as a shift of the unit
+	magnitude, spacing := r.unpack(word)
 	finer := min(spacing, r.shift)
 	open = r.shift - finer
 	cell = int32((magnitude-finer<<(r.mantissaBits&31))>>open) ^ -int32(word>>(r.signBit&31))

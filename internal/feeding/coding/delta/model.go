@@ -14,6 +14,8 @@
 // values that close together, each value is a cell, and the weight's context
 // picks a code for a narrower distribution.
 //
+// A row that its trainer rounded is coded among the values of its grid alone; see [grid].
+//
 // A row in which many weights did not move lists those that did.
 package delta
 

@@ -11,10 +11,13 @@ type choice struct {
 	sparse bool
 }
 
-// choose returns a row's shortest form, given the sums of its steps' sizes and squares.
+// choose returns a row's shortest form, given the sums of its steps' sizes and squares in the format's units.
 // It pushes nothing: most rows are plainly Gaussian, and the others are priced from a table.
 func (e *Encoder) choose(sizes, squares float64) choice {
 	count := len(e.all.bases)
+	if e.grid != exact {
+		sizes, squares = e.grid.beforeRounding(sizes, squares, count)
+	}
 	if seemsGaussian(sizes, squares, count) {
 		return choice{model: e.fit(sizes, count)}
 	}
