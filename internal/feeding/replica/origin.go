@@ -30,6 +30,8 @@ type Write struct {
 	// Value is nil for a delete. It is copied.
 	Value      []byte
 	Importance float32
+	// Position is where the row stands in its publish.
+	Position uint32
 }
 
 // lagging is how long after its last confirmation a member takes itself to be behind.

@@ -3,6 +3,7 @@ package origin
 import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 // grids returns the grid that publishers should round each table to, by the table's name.
@@ -22,4 +23,17 @@ func describeGrids(grids map[string]grid.Grid) map[string]*freshetv1.Grid {
 		described[name] = &freshetv1.Grid{Step: g.Step, FinerShare: g.FinerShare}
 	}
 	return described
+}
+
+// withFlags marks the entry of a publish to a table whose precision is not exact.
+func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
+	table, err := o.watcher.Current().Table(rows.Table)
+	if err != nil || table.Precision.Exact() {
+		return entry
+	}
+	flags := ledger.SkipUnchanged
+	if rows.Bulk {
+		flags |= ledger.Bulk
+	}
+	return ledger.WithFlags(entry, flags)
 }

@@ -27,13 +27,19 @@ type outcome struct {
 	err     error
 }
 
+// published is the outcome of a publish, and which of its rows it left as they were.
+type published struct {
+	outcome
+	unchanged ledger.Unchanged
+}
+
 // PublishToGroup is part of the PublishService.
 func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupServer) error {
 	ctx := stream.Context()
-	unanswered := make(chan chan outcome, streamDepth)
+	unanswered := make(chan chan published, streamDepth)
 	go o.takeRequests(stream, unanswered)
 	for next := range unanswered {
-		var result outcome
+		var result published
 		select {
 		case result = <-next:
 		case <-ctx.Done():
@@ -44,7 +50,10 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 			o.metrics.refused.WithLabelValues(status.Code(err).String()).Inc()
 			return err
 		}
-		if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: result.version}); err != nil {
+		answer := &freshetv1.PublishToGroupResponse{
+			Version: result.version, Unchanged: result.unchanged.Positions, UnchangedVersions: result.unchanged.Versions,
+		}
+		if err := stream.Send(answer); err != nil {
 			return err
 		}
 	}
@@ -52,7 +61,7 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 }
 
 // takeRequests proposes a stream's requests in order, and stops at the first that it cannot.
-func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServer, unanswered chan<- chan outcome) {
+func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServer, unanswered chan<- chan published) {
 	defer close(unanswered)
 	ctx := stream.Context()
 	for {
@@ -60,7 +69,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 		if errors.Is(err, io.EOF) {
 			return
 		}
-		result := make(chan outcome, 1)
+		result := make(chan published, 1)
 		select {
 		case unanswered <- result:
 		case <-ctx.Done():
@@ -70,13 +79,13 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 			err = o.takeRequest(ctx, request, result)
 		}
 		if err != nil {
-			result <- outcome{err: err}
+			result <- published{outcome: outcome{err: err}}
 			return
 		}
 	}
 }
 
-func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- outcome) error {
+func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- published) error {
 	began := clock.Now()
 	entry, err := o.entry(request)
 	if err != nil {
@@ -89,11 +98,13 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
 	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
+		answer := published{outcome: outcome{version, err}}
 		if err == nil {
+			answer.unchanged = o.ledgers[request.Group].Unchanged()
 			o.metrics.rows.Add(float64(rows))
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
 		}
-		result <- outcome{version, err}
+		result <- answer
 	})
 }
 
@@ -125,7 +136,11 @@ func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.PublishEntry(time.Now(), stamp, b, o.shape, int(request.Group))
+	entry, err := ledger.PublishEntry(time.Now(), stamp, b, o.shape, int(request.Group))
+	if err != nil {
+		return nil, err
+	}
+	return o.withFlags(entry, request.Rows), nil
 }
 
 func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {

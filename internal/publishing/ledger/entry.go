@@ -17,6 +17,7 @@ import (
 // An entry is a kind and then, little-endian:
 //
 //	publish: | head | writer | 8 bytes for each key, writes first | 4 for each importance | values |
+//	flagged publish: as a publish, and then | 1 byte: Flags |
 //	open:    | head | writer |
 //	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
 //	begin digest: | 8 bytes: round | 1: bits in a range of keys |
@@ -30,6 +31,8 @@ const (
 	kindStepDigest
 	kindDrop
 )
+
+const kindFlaggedPublish = 25
 
 // MaxWriterBytes is the longest name of a writer.
 const MaxWriterBytes = 128
@@ -62,6 +65,8 @@ var headBytes = binary.Size(head{})
 type publish struct {
 	head
 	writer, keys, importance, values []byte
+	// skipUnchanged and bulk are its Flags.
+	skipUnchanged, bulk bool
 }
 
 func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error) {
@@ -98,7 +103,8 @@ func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Sh
 		return nil, err
 	}
 	h := head{Table: b.Table, Writes: uint32(len(b.IDs)), Deletes: uint32(len(b.Deletes)), Importances: uint32(len(b.Importance))}
-	entry, err := stamp.begin(kindPublish, wall, h, 8*b.Len()+4*len(b.Importance)+len(b.Values))
+	const flagsBytes = 1 // so that WithFlags need not copy the entry
+	entry, err := stamp.begin(kindPublish, wall, h, 8*b.Len()+4*len(b.Importance)+len(b.Values)+flagsBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,8 @@ type Ledger struct {
 	noteAt   time.Duration
 	// writes is scratch space for each copy.
 	writes [][]replica.Write
+	// unchanged is what the last publish left alone.
+	unchanged Unchanged
 	digesting
 
 	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
@@ -96,6 +98,13 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		}
 		version, err := l.publish(now, kind, p)
 		return uint64(version), err
+	case kindFlaggedPublish:
+		p, err := parseFlaggedPublish(body)
+		if err != nil {
+			return 0, err
+		}
+		version, err := l.publish(now, kindPublish, p)
+		return uint64(version), err
 	case kindDrop:
 		return l.dropTable(now, body)
 	case kindNotes:
@@ -116,6 +125,7 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 
 func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.Version, err error) {
 	defer l.clearWrites()
+	l.unchanged = Unchanged{}
 	if err := l.sortWrites(p); err != nil {
 		return 0, err
 	}
@@ -129,6 +139,10 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	}
 	if err != nil {
 		return 0, err
+	}
+	// The original of a retry may have had the flag, if the table's precision has changed since.
+	if isRetry := version != next; isRetry || p.skipUnchanged {
+		l.removeUnchanged(version)
 	}
 	if version == next {
 		l.version = next
@@ -155,7 +169,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 func (l *Ledger) sortWrites(p publish) error {
 	width := len(p.values) / max(int(p.Writes), 1)
 	for n := range len(p.keys) / 8 {
-		write := replica.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:]))}
+		write := replica.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), Position: uint32(n)}
 		if n < int(p.Writes) {
 			write.Value = p.values[n*width : (n+1)*width]
 		}

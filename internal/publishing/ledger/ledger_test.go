@@ -152,6 +152,7 @@ func FuzzApply(f *testing.F) {
 	seeds := newFixture(f)
 	f.Add(seeds.entry(stamp(1, 1), 1))
 	f.Add(seeds.entry(stamp(1, 0), 0))
+	f.Add(WithFlags(seeds.entry(stamp(1, 1), 1), SkipUnchanged))
 	f.Add(appendNote(nil, 1, []byte("note")))
 	f.Add(seeds.BeginDigest(1))
 	f.Fuzz(func(t *testing.T, entry []byte) {

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// In a table that is rounded, a trainer often publishes the bytes that a row already has.
+// Such a write changes nothing: the row keeps its version, and no feed hears of it.
+//
+// Every member must leave the same rows alone. So the entry itself says whether the rule
+// applies, as the members' configurations may differ for a while, and the bytes are compared when
+// the entry is applied. A member that replays the log over an image that ran ahead ends up with the
+// same rows too. If its row is older than the entry, that is the state which the others compared
+// with. If not, the write loses to the row's version, whatever the comparison would have said.
+
+// Flags are what an entry says about a publish to a table whose precision is not exact.
+type Flags uint8
+
+const (
+	// SkipUnchanged leaves alone the rows that already have the bytes written.
+	SkipUnchanged Flags = 1 << iota
+	// Bulk marks an import or a first load.
+	Bulk
+)
+
+// WithFlags adds flags to an entry that PublishEntry made, and may reuse its memory.
+func WithFlags(entry []byte, flags Flags) []byte {
+	entry[0] = kindFlaggedPublish
+	return append(entry, byte(flags))
+}
+
+func parseFlaggedPublish(body []byte) (publish, error) {
+	if len(body) == 0 {
+		return publish{}, errMalformed
+	}
+	p, err := parsePublish(body[:len(body)-1])
+	flags := Flags(body[len(body)-1])
+	p.skipUnchanged, p.bulk = flags&SkipUnchanged != 0, flags&Bulk != 0
+	return p, err
+}
+
+// Unchanged lists the writes of a publish that left their rows as they were.
+type Unchanged struct {
+	// Positions are among the publish's writes, in no particular order.
+	Positions []uint32
+	// Versions has the version that each of those rows keeps.
+	Versions []uint64
+}
+
+// Unchanged describes the last publish or open that was applied. Call it from
+// the function given to group.Node.Propose, which runs before the next entry is applied.
+func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
+
+// removeUnchanged takes out of writes the rows that the publish of that version leaves alone.
+//
+// It also answers a retry, without any record of what the original did: a row that is older than
+// the original was left alone by it. A row that has been written since gets the publish's own version.
+func (l *Ledger) removeUnchanged(version row.Version) {
+	for i, held := range l.copies {
+		l.writes[i] = held.RemoveUnchanged(version, l.writes[i], func(write replica.Write, kept row.Version) {
+			l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
+			l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
+		})
+	}
+}
