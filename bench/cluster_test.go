@@ -94,8 +94,9 @@ func (c *cluster) batch(updates []workload.Update) client.Batch {
 	batch := client.Batch{Table: c.table}
 	for _, update := range updates {
 		_, id := c.model.Name(update.Row)
-		batch.IDs, batch.Values = append(batch.IDs, id), append(batch.Values, update.Value...)
-		c.published.add(id, update.Value)
+		value := c.model.Value(update.Row)
+		batch.IDs, batch.Values = append(batch.IDs, id), append(batch.Values, value...)
+		c.published.add(id, value)
 	}
 	return batch
 }
@@ -114,7 +115,7 @@ func (c *cluster) publishAll() {
 		tasks.Go(func() error {
 			var updates []workload.Update
 			for row := first; row < min(first+batchRows, c.model.Rows()); row++ {
-				updates = append(updates, workload.Update{Row: row, Value: c.model.Value(row)})
+				updates = append(updates, workload.Update{Row: row})
 			}
 			batch := c.batch(updates)
 			if _, err := c.publisher.Publish(ctx, batch); err != nil {

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/precision"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/stage"
@@ -25,17 +26,19 @@ type runCommand struct {
 	ReadRate *float64       `group:"Model" placeholder:"N" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
 	WarmUp   *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
 	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
+	Format   *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
 
-	System      *string `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
-	Policy      *string `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
-	Coding      *string `group:"System" placeholder:"delta" help:"delta or raw."`
-	NoBound     *bool   `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
-	Regions     *int    `group:"System" placeholder:"4" help:"How many regions there are."`
-	Shards      *int    `group:"System" placeholder:"2" help:"How many shards each region has."`
-	Copies      *int    `group:"System" placeholder:"2" help:"How many hosts hold each shard, in every region."`
-	Freshet     string  `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	NoTLS       bool    `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
-	RedisServer string  `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	System      *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
+	Policy      *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
+	Coding      *string              `group:"System" placeholder:"delta" help:"delta or raw."`
+	Precision   *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
+	NoBound     *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
+	Regions     *int                 `group:"System" placeholder:"4" help:"How many regions there are."`
+	Shards      *int                 `group:"System" placeholder:"2" help:"How many shards each region has."`
+	Copies      *int                 `group:"System" placeholder:"2" help:"How many hosts hold each shard, in every region."`
+	Freshet     string               `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	NoTLS       bool                 `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
+	RedisServer string               `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
 	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`
 	BudgetScale *float64       `group:"Network" placeholder:"1" help:"Multiplies every budget."`
@@ -84,6 +87,8 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.System, c.System)
 	assign(&s.Policy, c.Policy)
 	assign(&s.Coding, c.Coding)
+	assign(&s.Precision, c.Precision)
+	assign(&s.Format, c.Format)
 	assign(&s.NoBound, c.NoBound)
 	assign(&s.Regions, c.Regions)
 	assign(&s.Shards, c.Shards)

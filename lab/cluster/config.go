@@ -11,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/larkfeed/freshet/lab/precision"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -27,12 +28,18 @@ type Table struct {
 	Format    string
 	Dimension int  `yaml:",omitempty"`
 	Dense     bool `yaml:",omitempty"`
+	// Precision is left out for exact, so that a program from before that setting can read the file.
+	Precision string `yaml:",omitempty"`
 }
 
-// Tables lists a workload's tables.
-func Tables(w *workload.Workload) (tables []Table) {
-	for _, table := range w.Tables {
-		tables = append(tables, Table(table))
+// Tables lists a workload's tables, in a run that has the given precision.
+func Tables(w *workload.Workload, ofRun precision.Precision) (tables []Table) {
+	for _, spec := range w.Tables {
+		table := Table{Name: spec.Name, Format: spec.Format, Dimension: spec.Dimension, Dense: spec.Dense}
+		if own := ofRun.For(spec.Format); own.Kind() != precision.Exact {
+			table.Precision = own.String()
+		}
+		tables = append(tables, table)
 	}
 	return tables
 }

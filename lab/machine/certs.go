@@ -9,7 +9,6 @@ import (
 
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/scenario"
-	"github.com/larkfeed/freshet/lab/workload"
 )
 
 // TLS holds the flags that say whether a run on separate machines has TLS.
@@ -31,11 +30,11 @@ func (m *MakeCerts) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	laws, err := workload.Load(s.Workload)
+	laws, err := s.LoadWorkload()
 	if err != nil {
 		return err
 	}
-	config := cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws)}
+	config := cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws, s.Precision)}
 	for _, node := range s.Nodes() {
 		config.Roster = append(config.Roster, cluster.Member{Node: node, Address: fmt.Sprintf("%s:7400", node.Name)})
 	}

@@ -88,7 +88,7 @@ func (n *Node) prepare() error {
 	if err != nil {
 		return err
 	}
-	n.config = cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws), Roster: roster, Certs: n.Certs}
+	n.config = cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws, s.Precision), Roster: roster, Certs: n.Certs}
 	members, err := sharing(roster, n.Name)
 	if err != nil {
 		return fmt.Errorf("--name: in %s, %w", n.Roster, err)

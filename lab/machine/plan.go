@@ -34,7 +34,7 @@ func (p Plan) Load() (s *scenario.Scenario, laws *workload.Workload, roster clus
 	if _, err = s.Timeline(); err != nil {
 		return nil, nil, nil, err
 	}
-	if laws, err = workload.Load(s.Workload); err != nil {
+	if laws, err = s.LoadWorkload(); err != nil {
 		return nil, nil, nil, err
 	}
 	if roster, err = cluster.ReadRoster(p.Roster, s.Setting); err != nil {

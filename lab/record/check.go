@@ -30,7 +30,7 @@ type Verdict struct {
 	Received time.Duration
 	// Staleness is taken at Received, so that it is never too low.
 	Staleness time.Duration
-	Error     float64
+	Errors    tally.Errors
 	// Broken is empty if the answer kept every promise.
 	Broken []Breach
 }
@@ -90,8 +90,8 @@ func (r *Record) judge(h history, q question) Verdict {
 	served := h.states[i]
 	if served.superseded < q.Received {
 		v.Staleness = q.Received - served.superseded
-		v.Error = r.options.Error(q.Row, q.Value)
 	}
+	v.Errors = r.options.Errors(q.Row, q.Value, v.Staleness == 0)
 	// The promise is judged at Sent, and from the latest moment at which the next
 	// state can have been published, so that it is never broken by the lab's delays.
 	if next := slices.IndexFunc(h.states[i+1:], state.certain); next >= 0 && r.options.Bound > 0 {

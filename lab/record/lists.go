@@ -42,6 +42,9 @@ func (l *lists[T]) insert(list, position int, item T, prune func([]T) []T) {
 	}
 }
 
+// truncate shortens a list.
+func (l *lists[T]) truncate(list, length int) { l.spans[list].length = uint32(length) }
+
 // roomFor lets a long list grow a while, so that moving it costs little for each item.
 func roomFor[T any](items []T) int { return len(items) + len(items)/16 }
 

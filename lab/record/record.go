@@ -8,7 +8,6 @@
 package record
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,11 @@ type Options struct {
 	// Unversioned is for a system whose answers carry no versions. An answer is
 	// then taken for the newest state with the same bytes, and has no order to keep.
 	Unversioned bool
-	// Error measures a once published value, or nil, against the row's latest.
-	Error func(row int, value []byte) float64
+	// Errors measures a once published value, or nil, and is told if that is the row's latest.
+	Errors func(row int, value []byte, latest bool) tally.Errors
+	// KeepsVersion reports whether a write of a row's present value must leave its version as it is.
+	// Nil means that every write gets a new version.
+	KeepsVersion func(row int) bool
 }
 
 // Record is safe for concurrent use.
@@ -84,6 +86,9 @@ func (s state) certain() bool { return s.published != never }
 // absent is the hash of no value, and of no value else.
 const absent = 0
 
+// unknown stands for the hash of a value that is still being rounded. No value has it.
+const unknown = 2
+
 func hash(value []byte) uint64 {
 	if value == nil {
 		return absent
@@ -125,13 +130,13 @@ func (r *Record) HandOver(row int, now time.Duration) {
 	}
 }
 
-// Send notes that the value last handed over, or nil for a delete, is about to
-// be published. The row's previous publish must have been settled.
-func (r *Record) Send(row int, value []byte, now time.Duration) {
+// Begin notes that what was last handed over for a row has gone to the trainer's
+// client. The row's previous publish must have been settled.
+func (r *Record) Begin(row int, now time.Duration) {
 	h := r.lock(row)
 	defer h.Unlock()
 	h.inFlight[h.at] = true
-	sent := state{version: h.last().version, hash: hash(value), published: never, superseded: never}
+	sent := state{version: h.last().version, hash: unknown, published: never, superseded: never}
 	h.stripe.states.insert(h.at, len(h.states), sent, func(states []state) []state {
 		if r.options.Bound == 0 {
 			return states
@@ -139,6 +144,15 @@ func (r *Record) Send(row int, value []byte, now time.Duration) {
 		// The second Bound is for lookups and scans that are still under way.
 		return prune(states, now-2*r.options.Bound)
 	})
+}
+
+// Send notes the value, or nil for a delete, that the client made of it. Until
+// Settle, no answer of a new version is judged, so the value may be on its way already.
+// A system without versions must not be given it before this call.
+func (r *Record) Send(row int, value []byte) {
+	h := r.lock(row)
+	defer h.Unlock()
+	h.last().hash = hash(value)
 }
 
 func (h history) last() *state { return &h.states[len(h.states)-1] }
@@ -154,28 +168,6 @@ func prune(states []state, before time.Duration) []state {
 		}
 	}
 	return states[keep:]
-}
-
-// Settle ends a row's publish with the version acknowledged, or with zero if
-// there was none. It returns the verdicts that were waiting for that, and an
-// error if the version is not above the row's last.
-func (r *Record) Settle(row int, version uint64, now time.Duration) ([]Verdict, error) {
-	h := r.lock(row)
-	defer h.Unlock()
-	h.inFlight[h.at] = false
-	var err error
-	if sent := h.last(); version != 0 {
-		if version <= sent.version && !r.options.Unversioned {
-			err = fmt.Errorf("acknowledged at version %d after version %d", version, sent.version)
-		}
-		sent.version, sent.published = max(version, sent.version), now
-	}
-	var verdicts []Verdict
-	for _, q := range h.waiting[h.at] {
-		verdicts = append(verdicts, r.judge(h, q))
-	}
-	delete(h.waiting, h.at)
-	return verdicts, err
 }
 
 // Exists reports whether the last state sent for a row has a value.

@@ -16,8 +16,10 @@ type story struct {
 }
 
 func newStory(t *testing.T) story {
-	return story{t, New(1, Options{Bound: 100 * time.Second, Error: func(int, []byte) float64 { return 1 }})}
+	return story{t, New(1, Options{Bound: 100 * time.Second, Errors: noErrors})}
 }
+
+func noErrors(int, []byte, bool) tally.Errors { return tally.Errors{} }
 
 func seconds(n int) time.Duration { return time.Duration(n) * time.Second }
 
@@ -30,15 +32,17 @@ func bytesOf(value string) []byte {
 
 func (s story) send(at int, value string) {
 	s.record.HandOver(0, seconds(at))
-	s.record.Send(0, bytesOf(value), seconds(at))
+	s.record.Begin(0, seconds(at))
+	s.record.Send(0, bytesOf(value))
 }
 
 func (s story) settle(at int, version uint64) []Verdict {
-	verdicts, err := s.record.Settle(0, version, seconds(at))
-	if err != nil {
-		s.Fatal(err)
+	s.Helper()
+	outcome := s.record.Settle(0, version, seconds(at))
+	if outcome.Broken != nil {
+		s.Fatal(outcome.Broken)
 	}
-	return verdicts
+	return outcome.Verdicts
 }
 
 // publish sends a value, or "" for a delete. Version zero is a timeout.
@@ -156,7 +160,8 @@ func TestATimedOutPublishMayNotLandAfterALaterOne(t *testing.T) {
 func TestARetryDoesNotMakeItsFirstTryStale(t *testing.T) {
 	s := newStory(t)
 	s.publish(10, "a", 0)
-	s.record.Send(0, []byte("a"), seconds(20))
+	s.record.Begin(0, seconds(20))
+	s.record.Send(0, []byte("a"))
 	s.settle(20, 20)
 	s.expect(answer(1, 30, 30, "a", 10), 0)
 	if s.record.IsLast(0, 10, []byte("a")) || !s.record.IsLast(0, 20, []byte("a")) {
@@ -182,7 +187,7 @@ func TestHistoryIsBoundedAndWhatItForgotIsTooOld(t *testing.T) {
 // which forgets nothing, and end up smaller.
 func TestForgettingSightingsChangesNoVerdict(t *testing.T) {
 	const rows, hosts, longest = 4 * leastStripes, 5, 5
-	options := Options{Error: func(int, []byte) float64 { return 0 }}
+	options := Options{Errors: noErrors}
 	told, untold, random := New(rows, options), New(rows, options), rand.New(rand.NewPCG(1, 1))
 	backward := 0
 	for now := longest; now < 100; now++ {

@@ -25,6 +25,7 @@ type Report struct {
 	// Figures holds what was measured, by its name in JSON. What was not is absent.
 	Figures      Figures            `json:"-"`
 	Regions      map[string]Figures `json:"regions"`
+	Minutes      []Minute           `json:"minutes"`
 	Faults       []Fault            `json:"faults"`
 	Expectations []Verdict          `json:"expectations"`
 	Targets      []Verdict          `json:"targets"`
@@ -38,8 +39,10 @@ type Figures map[string]float64
 
 // headline lists the figures that every report has, if only as null.
 var headline = []string{
-	"mean_staleness_s", "p99_staleness_s", "worst_staleness_s", "late_share", "served_error", "budget_peak",
-	"wire_bytes", "ready_after_s", "origin_cpu_us_per_row", "host_memory_ratio", "rows_checked", "violations",
+	"mean_staleness_s", "p99_staleness_s", "worst_staleness_s", "late_share",
+	"total_error", "weighted_error", "rounding_error", "served_error",
+	"budget_peak", "wire_bytes", "wire_bytes_per_row", "link_use",
+	"ready_after_s", "origin_cpu_us_per_row", "host_memory_ratio", "rows_checked", "violations",
 }
 
 // Fault is a fault as it happened.
@@ -115,10 +118,14 @@ func (r *Report) Summary() string {
 	s := r.Setting
 	system := "Redis replication"
 	if s.System == scenario.Freshet {
-		system = fmt.Sprintf("Freshet (%s, %s)", s.Policy, s.Coding)
+		system = fmt.Sprintf("Freshet (%s, %s, precision %s)", s.Policy, s.Coding, s.Precision)
+	}
+	model := s.Workload
+	if s.Format != "" {
+		model += " served as " + s.Format
 	}
 	return fmt.Sprintf("%s; %s of %s at speed %g, seed %d; %s links of %.3g Mbit/s (budget scale %g), %v round trip, %g%% loss",
-		system, s.Size, s.Workload, s.Speed, s.Seed, s.Topology, s.Budget()/1e6, s.BudgetScale, s.RoundTrip, 100*s.Loss)
+		system, s.Size, model, s.Speed, s.Seed, s.Topology, s.Budget()/1e6, s.BudgetScale, s.RoundTrip, 100*s.Loss)
 }
 
 // Outcome returns the result in a few words.
@@ -138,6 +145,7 @@ func Clock(seconds float64) string {
 func (r *Report) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(table, "\n%s: %s\n\n", r.Scenario, r.Summary())
+	r.writeMinutes(table)
 	for _, name := range r.FigureNames() {
 		fmt.Fprintf(table, "  %s\t%s\t%s\n", name, r.Figures.Show(name), r.Remark(name))
 	}

@@ -30,6 +30,8 @@ type Scenario struct {
 	Chaos Span
 	// Concerned matches the hosts that the faults may take out of service.
 	Concerned Patterns
+	// Settle, if set, is how long after the first fault's beginning the figures named settled_ start.
+	Settle Span
 	// Expect holds what must be true. A run that misses one of them fails.
 	Expect []Expectation
 	// Targets holds goals for performance. A miss is reported, and is no failure.

@@ -63,16 +63,18 @@ func TestChaosRepeatsDrawsEveryKindAndSparesOriginDisks(t *testing.T) {
 
 func TestScenariosThatWouldTestNothingAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"faults: [{at: 1m, do: kill, nodes: mars-*}]":             "matches none",
-		"faults: [{at: 1m, do: cut, links: europe>asia}]":         "matches none",
-		"faults: [{at: 1m, do: cut, nodes: origin-1, for: 1m}]":   "name links",
-		"faults: [{do: kill, nodes: leader, topologies: [ring]}]": "is unknown",
-		"faults: [{at: 31m, do: kill, nodes: origin-1}]":          "measure for longer",
-		"faults: [{at: 1m, do: pause, nodes: origin-1}]":          "how long",
-		"faults: [{at: 1m, do: explode, nodes: origin-1}]":        "use one of",
-		"faults: [{at: 1m, do: loss, links: '*', for: 1s real}]":  "chance",
-		"expect: [{figure: late_share}]":                          "cannot fail",
-		"expcet: []":                                              "not found",
+		"faults: [{at: 1m, do: kill, nodes: mars-*}]":                    "matches none",
+		"faults: [{at: 1m, do: cut, links: europe>asia}]":                "matches none",
+		"faults: [{at: 1m, do: cut, nodes: origin-1, for: 1m}]":          "name links",
+		"faults: [{do: kill, nodes: leader, topologies: [ring]}]":        "is unknown",
+		"faults: [{at: 31m, do: kill, nodes: origin-1}]":                 "measure for longer",
+		"faults: [{at: 1m, do: pause, nodes: origin-1}]":                 "how long",
+		"faults: [{at: 1m, do: explode, nodes: origin-1}]":               "use one of",
+		"faults: [{at: 1m, do: loss, links: '*', for: 1s real}]":         "chance",
+		"expect: [{figure: late_share}]":                                 "cannot fail",
+		"expect: [{figure: late_share, at_most: 0, precisions: [fine]}]": "is unknown",
+		"precision: -1": "not a precision",
+		"expcet: []":    "not found",
 	} {
 		path := filepath.Join(t.TempDir(), "bad.yaml")
 		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {

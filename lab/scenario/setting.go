@@ -8,6 +8,10 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/lab/precision"
+	"github.com/larkfeed/freshet/lab/workload"
 )
 
 // Setting is the model, the cluster and the network of a run. Flags override it.
@@ -20,6 +24,9 @@ type Setting struct {
 	ReadRate float64 `json:"read_rate,omitempty" yaml:"read_rate"`
 	WarmUp   Span    `json:"warm_up" yaml:"warm_up"`
 	Measure  Span    `json:"measure"`
+	// Format, if set, replaces that of the workload's tables. The rows and the budget stay those of Size.
+	Format    string              `json:"format,omitempty"`
+	Precision precision.Precision `json:"precision"`
 
 	System  string `json:"system"`
 	Policy  string `json:"policy"`
@@ -69,6 +76,20 @@ var defaults = Setting{
 // Budget returns each link's budget in bits a real second: 2.5% of the model a minute.
 func (s Setting) Budget() float64 { return 8 * 0.025 * float64(s.Size) / 60 * s.Speed * s.BudgetScale }
 
+// LoadWorkload reads the workload, and gives it the setting's format.
+func (s Setting) LoadWorkload() (*workload.Workload, error) {
+	w, err := workload.Load(s.Workload)
+	if err != nil || s.Format == "" {
+		return w, err
+	}
+	format, err := client.ParseFormat(s.Format)
+	if err != nil {
+		return nil, err
+	}
+	w.ServeAs(format)
+	return w, nil
+}
+
 // Real converts model time to real time.
 func (s Setting) Real(model time.Duration) time.Duration {
 	return time.Duration(float64(model) / s.Speed)
@@ -98,6 +119,7 @@ func (s Setting) check() error {
 		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),
 		require(s.Origins >= 3 && s.Relays >= 2 && s.Shards >= 1, "there must be at least 3 origins, 2 relays and 1 shard"),
 		require(s.System != Redis || s.Topology == Direct, "Redis runs only on direct links"),
+		require(s.System != Redis || s.Precision.Kind() == precision.Exact, "Redis runs only with exact precision"),
 		s.checkWidths())
 }
 

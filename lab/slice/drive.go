@@ -103,8 +103,8 @@ func (d *Drive) origins() []string {
 // load returns once the hosts hold the slice. Its connections last as long as ctx.
 func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, laws *workload.Workload) (*traffic.Traffic, error) {
 	options := traffic.Options{
-		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Slice: d.Slice, Speed: s.Speed, ReadRate: s.ReadRate,
-		Connect: func(ctx context.Context, writer string) (traffic.Publisher, error) {
+		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Slice: d.Slice, Speed: s.Speed, ReadRate: s.ReadRate, Precision: s.Precision,
+		Connect: func(ctx context.Context, writer string) (traffic.Client, error) {
 			publisher, err := traffic.DialPublisher(ctx, d.origins(), writer, d.as.Trainer)
 			if err == nil {
 				context.AfterFunc(ctx, func() { publisher.Close() })
@@ -169,8 +169,8 @@ func showProgress(ctx context.Context, log *slog.Logger, t *traffic.Traffic, s s
 		t.Peek(func(r *tally.Result) {
 			n := r.Numbers(last, now)
 			figures = []any{
-				"at", now, "mean_staleness_s", n.MeanStaleness, "worst_staleness_s", n.WorstStaleness, "late_share", n.LateShare,
-				"lag", max(r.TrainerLag, r.ReaderLag), "violations", r.ViolationCount(),
+				"at", now, "mean_staleness_s", n.MeanStaleness, "total_error", n.TotalError, "worst_staleness_s", n.WorstStaleness,
+				"late_share", n.LateShare, "lag", max(r.TrainerLag, r.ReaderLag), "violations", r.ViolationCount(),
 			}
 		})
 		log.Info("progress", figures...)

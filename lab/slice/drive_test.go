@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-const small = `{workload: mixed, size: 1MB, speed: 1, read_rate: 5000, regions: 1, warm_up: 0s, measure: 4s}`
+const small = `{workload: mixed, precision: 2^-9, size: 1MB, speed: 1, read_rate: 5000, regions: 1, warm_up: 0s, measure: 4s}`
 
 func writeFile(t *testing.T, name, text string) string {
 	path := filepath.Join(t.TempDir(), name)
@@ -41,7 +41,7 @@ func startCluster(t *testing.T) machine.Plan {
 	plan, folder := machine.Plan{Scenario: writeFile(t, "small.yaml", small), Out: t.TempDir()}, t.TempDir()
 	s := must(scenario.Load(plan.Scenario))
 	c := must(cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: cluster.Tables(must(workload.Load(s.Workload))), Network: network.Loopback(), Scratch: folder, Logs: folder,
+		Setting: s.Setting, Tables: cluster.Tables(must(s.LoadWorkload()), s.Precision), Network: network.Loopback(), Scratch: folder, Logs: folder,
 		Program:  must(binary.Build(t.Context(), binary.Freshet, folder, false)),
 		Fillable: func(scenario.Node) bool { return false },
 		Died:     func(node *cluster.Node, err error) { t.Errorf("%s died: %v", node.Name, err) },

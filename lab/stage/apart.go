@@ -34,6 +34,9 @@ type Records struct {
 // made by hand, and are taken to have happened when the scenario says.
 func Review(s *scenario.Scenario, records Records, options Options) (*report.Report, error) {
 	st := &stage{Scenario: s, options: options, shaped: true, start: records.Start, meter: newMeter(s.Setting, records.Start)}
+	if err := st.loadWorkload(); err != nil {
+		return nil, err
+	}
 	st.calls.calls = records.Calls
 	for _, fault := range s.Faults {
 		began := s.WarmUp.Model(s.Setting) + fault.At.Model(s.Setting)

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -27,8 +28,12 @@ func (r *review) charts() []report.Chart {
 	}
 	charts := []report.Chart{
 		{Title: "Mean staleness of the rows looked up, in seconds (a refused row counts as 900)", Lines: staleness(func(f tally.Figures) float64 { return f.MeanStaleness })},
+		{Title: "Total error of the rows looked up, in millionths", Lines: staleness(func(f tally.Figures) float64 { return 1e6 * f.TotalError })},
 		{Title: "Stalest row served, in seconds, against the bound", Limit: scenario.Bound.Seconds(), Lines: staleness(func(f tally.Figures) float64 { return f.WorstStaleness })},
 		{Title: "Hosts ready", Lines: r.regionLines(r.readyPoints)},
+	}
+	if len(r.result.Steps) > 0 {
+		charts = append(charts, report.Chart{Title: "The step to which rows were rounded, in thousandths", Lines: r.stepLines()})
 	}
 	if r.cluster != nil {
 		charts = append(charts, report.Chart{Title: "Backlog in thousands of rows, as Freshet reports it", Lines: r.regionLines(r.backlogPoints)})
@@ -42,6 +47,15 @@ func (r *review) charts() []report.Chart {
 func (r *review) regionLines(points func(region string) []report.Point) (lines []report.Line) {
 	for _, region := range r.RegionNames() {
 		lines = append(lines, report.Line{Name: region, Points: points(region)})
+	}
+	return lines
+}
+
+func (r *review) stepLines() (lines []report.Line) {
+	span := max(r.to/chartPoints, tally.Resolution)
+	for _, table := range slices.Sorted(maps.Keys(r.result.Steps)) {
+		points := r.trace(func(at time.Duration) float64 { return 1000 * r.result.Steps[table].Mean(at, at+span) })
+		lines = append(lines, report.Line{Name: table, Points: points})
 	}
 	return lines
 }

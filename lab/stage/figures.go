@@ -30,11 +30,13 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewUsage()
 	r.reviewPublishes()
 	r.reviewPopulations()
+	r.reviewSteps()
 	if s.shaped {
 		r.reviewLinks()
 	}
 	if len(s.events) > 0 {
 		r.reviewFaults()
+		r.reviewSettling()
 	}
 	for _, violation := range s.violations {
 		r.result.Violate(violation.Promise, violation.At, violation.Text)
@@ -45,7 +47,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 
 	outcome := &report.Report{
 		Scenario: s.Name, About: s.About, Setting: s.Setting, Notes: s.notes,
-		Figures: r.figures, Regions: map[string]report.Figures{}, Charts: r.charts(),
+		Figures: r.figures, Regions: map[string]report.Figures{}, Minutes: r.minutes(), Charts: r.charts(),
 	}
 	for name, figures := range numbers.Regions {
 		outcome.Regions[name] = stalenessFigures(figures)
@@ -64,6 +66,7 @@ func stalenessFigures(f tally.Figures) report.Figures {
 	return report.Figures{
 		"mean_staleness_s": f.MeanStaleness, "p99_staleness_s": f.P99Staleness, "worst_staleness_s": f.WorstStaleness,
 		"late_share": f.LateShare, "served_error": f.ServedError, "rows_failed": float64(f.RowsFailed),
+		"total_error": f.TotalError, "rounding_error": f.RoundingError, "weighted_error": f.WeightedError,
 	}
 }
 
@@ -103,21 +106,27 @@ func (r *review) reviewUsage() {
 	if r.System == scenario.Freshet {
 		copies /= float64(r.Shards)
 	}
-	r.set("host_memory_ratio", float64(hosts)/(copies*float64(r.Size)))
-	r.set("origin_memory_ratio", float64(origin)/float64(r.Size))
+	modelBytes := r.laws.ServedBytes(int64(r.Size))
+	r.set("host_memory_ratio", float64(hosts)/(copies*modelBytes))
+	r.set("origin_memory_ratio", float64(origin)/modelBytes)
 
 	first, last := snapshots[0], snapshots[len(snapshots)-1]
 	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
 		used := last.total(role).CPU - first.total(role).CPU
 		r.set(string(role)+"_cores", used.Seconds()/r.Real(last.at-first.at).Seconds()/float64(r.count(role)))
 	}
-	var rows int
+	rows := r.rowsPublished(first.at, last.at)
+	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))
+}
+
+// rowsPublished counts the rows that were acknowledged from one model time to another.
+func (r *review) rowsPublished(from, to time.Duration) (rows int) {
 	for _, c := range r.calls.Since(r.start) {
-		if at := r.Model(c.Ended.Sub(r.start)); at >= first.at && at < last.at {
+		if at := r.Model(c.Ended.Sub(r.start)); at >= from && at < to {
 			rows += c.Acknowledged
 		}
 	}
-	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))
+	return rows
 }
 
 func (r *review) reviewPublishes() {
@@ -145,6 +154,7 @@ func (r *review) reviewPopulations() {
 		if figures.RowsLookedUp > 0 {
 			r.set(name+"_worst_staleness_s", figures.WorstStaleness)
 			r.set(name+"_error_growth", late[name].ServedError/early[name].ServedError-1)
+			r.set(name+"_total_error_growth", late[name].TotalError/early[name].TotalError-1)
 		}
 	}
 }
@@ -165,6 +175,9 @@ func (r *review) reviewLinks() {
 	r.set("sample_gap_real_s", gap.Seconds())
 	r.set("shaper_drops", float64(r.meter.dropped))
 	r.set("wire_bytes", r.meter.bytes(r.Real(r.from), r.Real(r.to), func(network.Link) bool { return true }))
+	intoRegions := r.meter.bytes(r.Real(r.from), r.Real(r.to), func(link network.Link) bool { return link.To != scenario.TrainingSite })
+	r.set("wire_bytes_per_row", intoRegions/float64(r.Regions)/float64(r.rowsPublished(r.from, r.to)))
+	r.set("link_use", r.linkUse(r.from, r.to))
 	use := math.Inf(1)
 	for _, region := range r.RegionNames() {
 		if share, known := r.budgetUse(region); known {
@@ -174,14 +187,27 @@ func (r *review) reviewLinks() {
 	r.set("budget_use", use)
 }
 
+// linkTo returns the link whose budget limits what the training site sends to a region.
+func (r *review) linkTo(region string) network.Link {
+	if r.Topology == scenario.SharedEgress {
+		return egress
+	}
+	return network.Link{From: scenario.TrainingSite, To: region}
+}
+
+// linkUse returns the mean load on the links from the training site, whether or not rows were waiting.
+func (r *review) linkUse(from, to time.Duration) (mean float64) {
+	for _, region := range r.RegionNames() {
+		mean += r.meter.load(r.linkTo(region), r.Real(from), r.Real(to)) / float64(r.Regions)
+	}
+	return mean
+}
+
 // budgetUse returns the load on a region's link from the training site, over the
 // minutes without a fault in which it certainly had a backlog: it served a row
 // that was two minutes stale, or was refusing.
 func (r *review) budgetUse(region string) (float64, bool) {
-	link := network.Link{From: scenario.TrainingSite, To: region}
-	if r.Topology == scenario.SharedEgress {
-		link = egress
-	}
+	link := r.linkTo(region)
 	var sum, minutes float64
 	for at := r.from; at+time.Minute <= r.to; at += time.Minute {
 		seen := r.result.Numbers(at, at+time.Minute).Regions[region]

@@ -22,7 +22,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		return err
 	}
 	s.cluster, err = cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: cluster.Tables(options.Workload), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
+		Setting: s.Setting, Tables: cluster.Tables(options.Workload, s.Precision), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
 		Fillable: s.isFilled, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {
@@ -41,7 +41,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		options.Bound = scenario.Bound
 	}
 	origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])
-	options.Connect = func(ctx context.Context, writer string) (traffic.Publisher, error) {
+	options.Connect = func(ctx context.Context, writer string) (traffic.Client, error) {
 		publisher, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetPublisher, error) {
 			return traffic.DialPublisher(ctx, origins, writer, from, s.cluster.As.Trainer)
 		})

@@ -71,8 +71,8 @@ func (s *stage) progress(latest snapshot, result *tally.Result) string {
 			ready++
 		}
 	}
-	line := fmt.Sprintf("%9s  staleness %5.1f s, worst %3.0f s   %d of %d hosts ready",
-		report.Clock(latest.at.Seconds()), recent.MeanStaleness, recent.WorstStaleness, ready, len(result.Readiness))
+	line := fmt.Sprintf("%9s  staleness %5.1f s, worst %3.0f s, total error %5.1fe-6   %d of %d hosts ready",
+		report.Clock(latest.at.Seconds()), recent.MeanStaleness, recent.WorstStaleness, 1e6*recent.TotalError, ready, len(result.Readiness))
 	if latest.status != nil {
 		var backlog uint64
 		for _, region := range latest.status.Regions {

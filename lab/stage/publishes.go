@@ -21,19 +21,19 @@ type PublishLog struct {
 	calls []Call
 }
 
-type watchedPublisher struct {
-	traffic.Publisher
+type watchedClient struct {
+	traffic.Client
 	log *PublishLog
 }
 
-// Watch returns a publisher whose calls are recorded.
-func (l *PublishLog) Watch(publisher traffic.Publisher) traffic.Publisher {
-	return watchedPublisher{publisher, l}
+// Watch returns a client whose calls are recorded.
+func (l *PublishLog) Watch(client traffic.Client) traffic.Client {
+	return watchedClient{client, l}
 }
 
-func (w watchedPublisher) Publish(ctx context.Context, table string, writes []traffic.Write) ([]uint64, error) {
-	c := Call{Began: time.Now(), Rows: len(writes)}
-	versions, err := w.Publisher.Publish(ctx, table, writes)
+func (w watchedClient) PublishWeights(ctx context.Context, b traffic.Batch, rounded func(traffic.Rounded)) ([]uint64, error) {
+	c := Call{Began: time.Now(), Rows: len(b.Changes)}
+	versions, err := w.Client.PublishWeights(ctx, b, rounded)
 	c.Ended = time.Now()
 	for _, version := range versions {
 		if version != 0 {

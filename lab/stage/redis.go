@@ -17,7 +17,9 @@ func (s *stage) startRedis(ctx context.Context, options traffic.Options) error {
 		return err
 	}
 	options.Unversioned = true
-	options.Connect = func(context.Context, string) (traffic.Publisher, error) { return s.calls.Watch(primary), nil }
+	options.Connect = func(context.Context, string) (traffic.Client, error) {
+		return s.calls.Watch(traffic.ExactClient{Publisher: primary, Tables: options.Workload.Tables}), nil
+	}
 	if s.traffic, err = traffic.New(options); err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ type stage struct {
 	*scenario.Scenario
 	options  Options
 	timeline []scenario.Fault
+	laws     *workload.Workload
 	scratch  string
 	abort    context.CancelCauseFunc
 	cleanups []func() error
@@ -112,8 +113,7 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if cores := float64(runtime.NumCPU()); float64(s.Size)*s.Speed > cores*bytesPerCore {
 		s.say("warning: %g cores may not keep up, and the run would then fail: try --size %.0fMB, or a lower --speed", cores, cores*bytesPerCore/s.Speed/1e6)
 	}
-	laws, err := workload.Load(s.Workload)
-	if err != nil {
+	if err := s.loadWorkload(); err != nil {
 		return err
 	}
 	if err := s.makeFolders(); err != nil {
@@ -122,11 +122,29 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err := s.buildNetwork(); err != nil {
 		return err
 	}
-	options := traffic.Options{Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, ReadRate: s.ReadRate}
+	options := traffic.Options{Workload: s.laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, ReadRate: s.ReadRate, Precision: s.Precision}
 	if s.System == scenario.Redis {
 		return s.startRedis(ctx, options)
 	}
 	return s.startFreshet(ctx, options)
+}
+
+// loadWorkload reads the workload, and notes where the run departs from what its file or the flags say.
+func (s *stage) loadWorkload() (err error) {
+	s.laws, err = s.LoadWorkload()
+	if err != nil {
+		return err
+	}
+	if s.Format != "" {
+		served := scenario.Size(s.laws.ServedBytes(int64(s.Size)))
+		s.note("the model's rows were served as %s, in %s. The links kept the budget of the workload's own %s", s.Format, served, s.Size)
+	}
+	for _, table := range s.laws.Tables {
+		if s.Precision.For(table.Format) != s.Precision {
+			s.note("table %s stayed exact: %s takes no step", table.Name, table.Format)
+		}
+	}
+	return nil
 }
 
 func (s *stage) logs() string { return filepath.Join(s.options.Out, "logs") }

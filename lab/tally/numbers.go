@@ -8,26 +8,38 @@ import (
 // Forever is later than the end of any run.
 const Forever = time.Duration(math.MaxInt64)
 
+// waitingWeight is how many times the error that waiting adds counts in the weighted error.
+// It is part of that figure's definition, whatever Freshet's own setting is.
+const waitingWeight = 10
+
 // Figures describe the rows asked for in an interval. Times are in model seconds.
 type Figures struct {
 	MeanStaleness  float64 `json:"mean_staleness_s"`
 	P99Staleness   float64 `json:"p99_staleness_s"`
 	WorstStaleness float64 `json:"worst_staleness_s"`
 	LateShare      float64 `json:"late_share"`
-	// ServedError leaves out refused and failed rows: they have no value, and
+	// The errors leave out refused and failed rows: they have no value, and
 	// counting them as exact would reward refusing.
-	ServedError  float64 `json:"served_error"`
-	RowsLookedUp int64   `json:"rows_looked_up"`
-	RowsFailed   int64   `json:"rows_failed"`
+	ServedError   float64 `json:"served_error"`
+	TotalError    float64 `json:"total_error"`
+	RoundingError float64 `json:"rounding_error"`
+	WeightedError float64 `json:"weighted_error"`
+	RowsLookedUp  int64   `json:"rows_looked_up"`
+	RowsFailed    int64   `json:"rows_failed"`
 }
 
 func (c *Cell) figures() Figures {
+	served := float64(max(c.Rows-c.Failed, 1))
+	total, rounding := c.Errors.Total/served, c.Errors.Rounding/served
 	return Figures{
 		MeanStaleness:  c.Staleness / float64(max(c.Rows, 1)),
 		P99Staleness:   c.p99(),
 		WorstStaleness: c.Worst.Seconds(),
 		LateShare:      float64(c.Late) / float64(max(c.Rows, 1)),
-		ServedError:    c.Error / float64(max(c.Rows-c.Failed, 1)),
+		ServedError:    c.Errors.Served / served,
+		TotalError:     total,
+		RoundingError:  rounding,
+		WeightedError:  rounding + waitingWeight*(total-rounding),
 		RowsLookedUp:   c.Rows,
 		RowsFailed:     c.Failed,
 	}

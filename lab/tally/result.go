@@ -29,8 +29,23 @@ type Observation struct {
 	// Failed is set if the row was refused or not answered in time.
 	Failed    bool
 	Staleness time.Duration
-	// Error is the squared distance from the latest value, over the table's mean squared norm.
-	Error float64
+	Errors    Errors
+}
+
+// Errors are squared distances, each over its table's mean squared norm.
+type Errors struct {
+	// Served is from the served value to the latest value handed over.
+	Served float64 `json:"served"`
+	// Total is from the served value to the trainer's fp32 weights.
+	Total float64 `json:"total"`
+	// Rounding is what Total would be if the latest value had been served.
+	Rounding float64 `json:"rounding"`
+}
+
+func (e *Errors) add(other Errors) {
+	e.Served += other.Served
+	e.Total += other.Total
+	e.Rounding += other.Rounding
 }
 
 // Result is all that is kept of a run, or of one slice of it. It survives JSON,
@@ -41,11 +56,15 @@ type Result struct {
 	// Populations tracks uniform samples of each population, over all regions.
 	Populations map[string]*Track     `json:"populations"`
 	Readiness   map[string]*Readiness `json:"readiness"`
+	// Steps tracks the step of each table that is not exact.
+	Steps map[string]*Steps `json:"steps"`
 
 	RowsChecked    int64 `json:"rows_checked"`
 	RowsHandedOver int64 `json:"rows_handed_over"`
 	// RowsPublished counts acknowledged rows, without the first load.
 	RowsPublished int64 `json:"rows_published"`
+	// RowsUnchanged counts those of them that were rounded to what was published already.
+	RowsUnchanged int64 `json:"rows_unchanged"`
 	// TrainerLag and ReaderLag are the most, in real time, that the lab itself
 	// started something late.
 	TrainerLag time.Duration `json:"trainer_lag_ns"`
@@ -62,6 +81,7 @@ func NewResult() *Result {
 		Regions:     map[string]*Track{},
 		Populations: map[string]*Track{},
 		Readiness:   map[string]*Readiness{},
+		Steps:       map[string]*Steps{},
 		Breaches:    map[Promise]int64{},
 	}
 }
@@ -97,6 +117,10 @@ func (r *Result) Merge(other *Result) {
 	for name, readiness := range other.Readiness {
 		entry(r.Readiness, name).merge(readiness)
 	}
+	for table, steps := range other.Steps {
+		entry(r.Steps, table).merge(steps)
+	}
+	r.RowsUnchanged += other.RowsUnchanged
 	r.RowsChecked += other.RowsChecked
 	r.RowsHandedOver += other.RowsHandedOver
 	r.RowsPublished += other.RowsPublished

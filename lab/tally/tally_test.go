@@ -20,11 +20,11 @@ func observe(r *Result, rows int, o Observation) {
 func example() *Result {
 	r := NewResult()
 	observe(r, 980, Observation{Region: "east"})
-	observe(r, 15, Observation{Region: "east", Staleness: 100 * time.Second, Error: 0.25})
-	observe(r, 3, Observation{Region: "east", Staleness: 700 * time.Second, Error: 1})
+	observe(r, 15, Observation{Region: "east", Staleness: 100 * time.Second, Errors: Errors{Served: 0.25, Total: 0.5, Rounding: 0.25}})
+	observe(r, 3, Observation{Region: "east", Staleness: 700 * time.Second, Errors: Errors{Served: 1, Total: 1}})
 	observe(r, 2, Observation{Region: "east", Failed: true})
 	observe(r, 3000, Observation{Region: "west", Staleness: time.Second})
-	observe(r, 1, Observation{Source: Sample, Region: "west", Staleness: 800 * time.Second, Error: 2})
+	observe(r, 1, Observation{Source: Sample, Region: "west", Staleness: 800 * time.Second, Errors: Errors{Served: 2}})
 	observe(r, 9, Observation{Source: Sample, Region: "west", Failed: true})
 	observe(r, 9, Observation{Source: Audit, Region: "west", Staleness: time.Hour})
 	observe(r, 100, Observation{Region: "west", At: time.Minute, Failed: true})
@@ -37,9 +37,11 @@ func TestNumbersByHand(t *testing.T) {
 		t.Errorf("p99 is %g, want 100, rounded up", n.P99Staleness)
 	}
 	n.P99Staleness = 100
+	total, rounding := (15*0.5+3)/3998.0, 15*0.25/3998.0
 	want := Figures{
 		MeanStaleness: (15*100 + 3*700 + 2*900) / 1000.0, P99Staleness: 100, WorstStaleness: 800,
 		LateShare: 5 / 4000.0, ServedError: (15*0.25 + 3) / 3998, RowsLookedUp: 4000, RowsFailed: 2,
+		TotalError: total, RoundingError: rounding, WeightedError: rounding + 10*(total-rounding),
 	}
 	if n.Figures != want {
 		t.Errorf("got  %+v\nwant %+v", n.Figures, want)

@@ -25,9 +25,9 @@ type Cell struct {
 	Rows   int64 `json:"rows,omitempty"`
 	Failed int64 `json:"failed,omitempty"`
 	Late   int64 `json:"late,omitempty"`
-	// Staleness, in seconds, is summed over all rows, and Error over those served.
+	// Staleness, in seconds, is summed over all rows, and Errors over those served.
 	Staleness float64       `json:"staleness,omitempty"`
-	Error     float64       `json:"error,omitempty"`
+	Errors    Errors        `json:"errors,omitzero"`
 	Worst     time.Duration `json:"worst,omitempty"`
 	// Stale is a histogram of the served rows that were not current. Bin b holds
 	// a staleness of up to firstBin·binRatio^b seconds.
@@ -71,7 +71,7 @@ func (c *Cell) add(o Observation) {
 		c.Staleness += FailedStaleness.Seconds()
 		return
 	}
-	c.Error += o.Error
+	c.Errors.add(o.Errors)
 	if o.Staleness > Late {
 		c.Late++
 	}
@@ -93,7 +93,7 @@ func (c *Cell) merge(other *Cell) {
 	c.Failed += other.Failed
 	c.Late += other.Late
 	c.Staleness += other.Staleness
-	c.Error += other.Error
+	c.Errors.add(other.Errors)
 	c.Worst = max(c.Worst, other.Worst)
 	for bin, rows := range slices.Backward(other.Stale) {
 		c.count(bin, rows)

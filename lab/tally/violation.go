@@ -24,6 +24,10 @@ const (
 	Budget Promise = "budget"
 	// Converge: once writes stop, every host comes to hold the last values.
 	Converge Promise = "converge"
+	// Precision: a published value is as near to the trainer's as its table's precision demands.
+	Precision Promise = "precision"
+	// Unchanged: in a table that is not exact, a write of a row's present value keeps the row's version.
+	Unchanged Promise = "unchanged"
 	// Traffic: the run had enough traffic, on time, to mean something.
 	Traffic Promise = "traffic"
 )

@@ -19,7 +19,7 @@ func untilUp[T any](ctx context.Context, dial func() (T, error)) (T, error) {
 	}
 }
 
-// FreshetPublisher is a Publisher made of Freshet's public client.
+// FreshetPublisher is a Client and a Publisher made of Freshet's public client.
 type FreshetPublisher struct{ *client.Publisher }
 
 // DialPublisher opens a writer. Like the other dials, it waits for the cluster
@@ -31,30 +31,47 @@ func DialPublisher(ctx context.Context, origins []string, writer string, options
 	})
 }
 
-// Publish implements Publisher.
+// PublishWeights implements Client. Freshet's client does the rounding, as it does for any trainer.
+func (p FreshetPublisher) PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error) {
+	whole := client.Batch{Table: b.Table, Bulk: b.Bulk, Weights: make([]float32, 0, len(b.Changes)*len(b.Changes[0].Weights))}
+	var written, deleted []int
+	for i, change := range b.Changes {
+		if change.Weights == nil {
+			whole.Deletes = append(whole.Deletes, change.ID)
+			deleted = append(deleted, i)
+		} else {
+			whole.IDs = append(whole.IDs, change.ID)
+			whole.Weights = append(whole.Weights, change.Weights...)
+			written = append(written, i)
+		}
+	}
+	receipt, err := p.Submit(ctx, whole)
+	if err != nil {
+		return nil, err
+	}
+
+	packed, values := receipt.Values(), make([][]byte, len(b.Changes))
+	for j, i := range written {
+		width := len(packed) / len(written)
+		values[i] = packed[j*width:][:width]
+	}
+	rounded(Rounded{Values: values, Step: receipt.Grid().Step, FinerShare: receipt.Grid().FinerShare})
+
+	versions, err := receipt.Wait()
+	return inOrder(versions, written, deleted), err
+}
+
+// inOrder takes Freshet's versions, which are for the writes and then the deletes, back to the places that those had.
+func inOrder(versions []uint64, written, deleted []int) []uint64 {
+	ordered := make([]uint64, len(versions))
+	for j, i := range append(written, deleted...) {
+		ordered[i] = versions[j]
+	}
+	return ordered
+}
+
+// Publish implements Publisher, for tables that are not dense.
 func (p FreshetPublisher) Publish(ctx context.Context, table string, writes []Write) ([]uint64, error) {
-	for _, known := range p.Tables() {
-		if known.Name == table && known.Dimension == 0 {
-			return p.publishLayers(ctx, table, writes)
-		}
-	}
-	return p.publishBatch(ctx, table, writes)
-}
-
-// publishLayers sends each dense layer in a batch of its own, as Freshet requires.
-func (p FreshetPublisher) publishLayers(ctx context.Context, table string, writes []Write) ([]uint64, error) {
-	versions := make([]uint64, len(writes))
-	for i := range writes {
-		one, err := p.publishBatch(ctx, table, writes[i:i+1])
-		versions[i] = one[0]
-		if err != nil {
-			return versions, err
-		}
-	}
-	return versions, nil
-}
-
-func (p FreshetPublisher) publishBatch(ctx context.Context, table string, writes []Write) ([]uint64, error) {
 	b := client.Batch{Table: table, Values: make([]byte, 0, len(writes)*len(writes[0].Value))}
 	var written, deleted []int
 	for i, write := range writes {
@@ -64,12 +81,8 @@ func (p FreshetPublisher) publishBatch(ctx context.Context, table string, writes
 			b.IDs, b.Values, written = append(b.IDs, write.ID), append(b.Values, write.Value...), append(written, i)
 		}
 	}
-	acknowledged, err := p.Publisher.Publish(ctx, b)
-	versions := make([]uint64, len(writes))
-	for j, i := range append(written, deleted...) {
-		versions[i] = acknowledged[j]
-	}
-	return versions, err
+	versions, err := p.Publisher.Publish(ctx, b)
+	return inOrder(versions, written, deleted), err
 }
 
 // FreshetReader is a Reader made of Freshet's public client.

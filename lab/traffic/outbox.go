@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// mostCalls and batchBytes limit what is in flight.
+	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
 	mostCalls  = 32
-	batchBytes = 1 << 20
+	batchBytes = 2 << 20
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -27,13 +27,13 @@ const (
 // model. A row that was not acknowledged is sent again until it is.
 type outbox struct {
 	traffic   *Traffic
-	publisher Publisher
+	client    Client
 	publishes sync.WaitGroup
 
 	mu       sync.Mutex
 	inFlight []bool
-	// ready has the values that may be sent, and held those of rows in flight.
-	ready, held map[int][]byte
+	// ready has the weights that may be sent, and held those of rows in flight.
+	ready, held map[int][]float32
 	calls       int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
@@ -41,14 +41,14 @@ type outbox struct {
 }
 
 type batch struct {
-	table  string
-	rows   []int
-	writes []Write
-	bytes  int
+	Batch
+	// rows has the number of each change's row.
+	rows  []int
+	bytes int
 }
 
-func newOutbox(t *Traffic, publisher Publisher) *outbox {
-	return &outbox{traffic: t, publisher: publisher, inFlight: make([]bool, t.model.Rows()), ready: map[int][]byte{}, held: map[int][]byte{}}
+func newOutbox(t *Traffic, client Client) *outbox {
+	return &outbox{traffic: t, client: client, inFlight: make([]bool, t.model.Rows()), ready: map[int][]float32{}, held: map[int][]float32{}}
 }
 
 func (o *outbox) handOver(updates []workload.Update, at time.Duration) {
@@ -57,9 +57,9 @@ func (o *outbox) handOver(updates []workload.Update, at time.Duration) {
 	for _, update := range updates {
 		o.traffic.record.HandOver(update.Row, at)
 		if o.inFlight[update.Row] {
-			o.held[update.Row] = update.Value
+			o.held[update.Row] = update.Weights
 		} else {
-			o.ready[update.Row] = update.Value
+			o.ready[update.Row] = update.Weights
 		}
 	}
 }
@@ -69,7 +69,8 @@ func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, open := o.traffic.now(), map[string]*batch{}
-	for row, value := range o.ready {
+	loading := o.traffic.start.Load() == nil
+	for row, weights := range o.ready {
 		table, id := o.traffic.model.Name(row)
 		b := open[table]
 		if b == nil && o.calls == mostCalls {
@@ -78,16 +79,17 @@ func (o *outbox) dispatch(ctx context.Context) {
 			}
 			continue // the open batches must fill, or a backlog would leave in calls of a row or two
 		}
-		o.traffic.record.Send(row, value, now)
+		o.traffic.record.Begin(row, now)
 		o.inFlight[row] = true
 		delete(o.ready, row)
 		if b == nil {
-			b = &batch{table: table}
+			b = &batch{Batch: Batch{Table: table, Bulk: loading}}
 			open[table] = b
 			o.calls++
 		}
-		b.rows, b.writes = append(b.rows, row), append(b.writes, Write{ID: id, Value: value})
-		if b.bytes += 8 + len(value); b.bytes >= batchBytes {
+		b.rows, b.Changes = append(b.rows, row), append(b.Changes, Change{ID: id, Weights: weights})
+		b.bytes += 8 + 4*len(weights)
+		if b.bytes >= batchBytes || o.traffic.tables[table].dense {
 			o.publishes.Go(func() { o.publish(ctx, b) })
 			delete(open, table)
 		}
@@ -99,13 +101,13 @@ func (o *outbox) dispatch(ctx context.Context) {
 
 func (o *outbox) publish(ctx context.Context, b *batch) {
 	call, cancel := context.WithTimeout(ctx, publishTimeout)
-	versions, err := o.publisher.Publish(call, b.table, b.writes)
+	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) { o.traffic.checkRounding(b, rounded) })
 	cancel()
 	if len(versions) != len(b.rows) {
 		versions = make([]uint64, len(b.rows))
 	}
-	verdicts, acknowledged := o.settle(b, versions, err)
-	if acknowledged < int64(len(b.rows)) {
+	settled := o.settle(b, versions, err)
+	if settled.acknowledged < int64(len(b.rows)) {
 		sleep(ctx, retryPause)
 	}
 	o.mu.Lock()
@@ -114,25 +116,38 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if ctx.Err() == nil {
 		o.dispatch(ctx)
 	}
-	o.traffic.count(verdicts)
-	o.traffic.update(func(r *tally.Result) { r.RowsPublished += acknowledged })
+	o.traffic.count(settled.verdicts)
+	o.traffic.update(func(r *tally.Result) {
+		r.RowsPublished += settled.acknowledged
+		r.RowsUnchanged += settled.unchanged
+	})
 }
 
-// settle records the outcome of a publish, and returns the verdicts that waited for it.
-func (o *outbox) settle(b *batch, versions []uint64, failure error) (verdicts []record.Verdict, acknowledged int64) {
+// settlement sums up the outcome of a publish.
+type settlement struct {
+	acknowledged, unchanged int64
+	// verdicts are those that waited for it.
+	verdicts []record.Verdict
+}
+
+// settle records the outcome of a publish.
+func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled settlement) {
 	t, now := o.traffic, o.traffic.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, row := range b.rows {
-		waited, err := t.record.Settle(row, versions[i], now)
-		if err != nil {
-			t.violate(tally.Forward, "%s was %v", t.describe(row), err)
+		outcome := t.record.Settle(row, versions[i], now)
+		if outcome.Broken != nil {
+			t.violate(outcome.Broken.Promise, "%s was %s", t.describe(row), outcome.Broken.Text)
 		}
-		verdicts = append(verdicts, waited...)
+		settled.verdicts = append(settled.verdicts, outcome.Verdicts...)
+		if outcome.Unchanged {
+			settled.unchanged++
+		}
 		if versions[i] != 0 {
-			acknowledged++
+			settled.acknowledged++
 		} else {
-			o.ready[row] = b.writes[i].Value
+			o.ready[row] = b.Changes[i].Weights
 		}
 		if newer, ok := o.held[row]; ok {
 			o.ready[row] = newer
@@ -140,11 +155,11 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (verdicts []
 		}
 		o.inFlight[row] = false
 	}
-	o.acknowledged += acknowledged
+	o.acknowledged += settled.acknowledged
 	if failure != nil {
 		o.failure = failure
 	}
-	return verdicts, acknowledged
+	return settled
 }
 
 // drain waits until every row handed over has been acknowledged.

@@ -127,7 +127,7 @@ func (t *Traffic) count(verdicts []record.Verdict) {
 			from := t.hosts[v.Host]
 			r.Observe(tally.Observation{
 				Source: v.Source, Region: from.region, Population: t.model.Population(v.Row),
-				At: v.Received, Staleness: v.Staleness, Error: v.Error,
+				At: v.Received, Staleness: v.Staleness, Errors: v.Errors,
 			})
 			for _, breach := range v.Broken {
 				r.Violate(breach.Promise, v.Received, from.name+" answered "+t.describe(v.Row)+" with "+breach.Text)

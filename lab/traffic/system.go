@@ -8,7 +8,7 @@ type Write struct {
 	Value []byte
 }
 
-// Publisher is where the trainer sends rows. Calls overlap, but never for one row.
+// Publisher takes rows that are in their table's format already. Calls overlap, but never for one row.
 type Publisher interface {
 	// Publish returns a version for each write, or zero for one that was not
 	// acknowledged. With an error it may return no versions at all.

@@ -17,6 +17,9 @@ type toy struct {
 	// publish, if set, stands between the trainer and commit.
 	publish func(table string, writes []Write) ([]uint64, error)
 
+	// same, if set, says whether a write is to leave a row as it is.
+	same func(present, written []byte) bool
+
 	mu      sync.Mutex
 	version uint64
 	commits []commit
@@ -44,10 +47,16 @@ func (s *toy) commit(table string, writes []Write) []uint64 {
 	if s.tables[table] == nil {
 		s.tables[table] = map[uint64][]commit{}
 	}
-	for _, write := range writes {
+	versions := slices.Repeat([]uint64{s.version}, len(writes))
+	for i, write := range writes {
+		present := asOf(s.tables[table][write.ID], time.Now())
+		if s.same != nil && present.value != nil && s.same(present.value, write.Value) {
+			versions[i] = present.version
+			continue
+		}
 		s.tables[table][write.ID] = append(s.tables[table][write.ID], commit{time.Now(), s.version, write.Value})
 	}
-	return slices.Repeat([]uint64{s.version}, len(writes))
+	return versions
 }
 
 func asOf(commits []commit, moment time.Time) commit {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/precision"
 	"github.com/larkfeed/freshet/lab/record"
 	"github.com/larkfeed/freshet/lab/tally"
 	"github.com/larkfeed/freshet/lab/workload"
@@ -36,14 +37,17 @@ type Options struct {
 	// ReadRate is the rows that a region looks up in a second, in all slices
 	// together. Zero means one for each 200 rows of the model, and at least 500.
 	ReadRate float64
-	// Connect opens the publisher of the trainer with the given name.
-	Connect func(ctx context.Context, writer string) (Publisher, error)
+	// Precision is what the system's tables were set to.
+	Precision precision.Precision
+	// Connect opens the client of the trainer with the given name.
+	Connect func(ctx context.Context, writer string) (Client, error)
 }
 
 // Traffic is one run's trainer, readers and record. It is safe for concurrent use.
 type Traffic struct {
 	options Options
 	model   *workload.Model
+	tables  map[string]table
 	record  *record.Record
 	outbox  *outbox
 	// start is model time zero. Before it, model time stands still.
@@ -88,7 +92,18 @@ func New(options Options) (*Traffic, error) {
 		options.ReadRate = max(float64(model.WholeRows())/200, 500)
 	}
 	t := &Traffic{options: options, model: model, result: tally.NewResult(), questions: questions{sent: map[*time.Duration]bool{}}}
-	t.record = record.New(model.Rows(), record.Options{Bound: options.Bound, Unversioned: options.Unversioned, Error: model.Error})
+	t.tables, err = describeTables(options)
+	if err != nil {
+		return nil, err
+	}
+	for name, table := range t.tables {
+		if table.rounds() {
+			model.KeepValues(name)
+		}
+	}
+	t.record = record.New(model.Rows(), record.Options{
+		Bound: options.Bound, Unversioned: options.Unversioned, Errors: t.errorsOf, KeepsVersion: t.keepsVersion,
+	})
 	return t, nil
 }
 

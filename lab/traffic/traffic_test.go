@@ -33,6 +33,7 @@ populations:
 type rig struct {
 	toy                *toy
 	east, west, origin *toyHost
+	client             Client
 	options            Options
 	// late is how much real time has passed since the start when Run is called.
 	length, late time.Duration
@@ -77,9 +78,10 @@ func play(t *testing.T, text string, arrange func(*rig)) (result *tally.Result) 
 			west: &toyHost{toy: s, name: "west-1", delay: time.Second},
 			options: Options{
 				Workload: w, Size: 32_000, Seed: 1, Speed: 10, Bound: 30 * time.Second, ReadRate: 100,
-				Connect: func(context.Context, string) (Publisher, error) { return s, nil },
 			},
+			client: ExactClient{Publisher: s, Tables: w.Tables},
 		}
+		r.options.Connect = func(context.Context, string) (Client, error) { return r.client, nil }
 		arrange(r)
 		r.traffic, err = New(r.options)
 		must(err)
@@ -169,22 +171,27 @@ func TestStalenessRunsFromTheHandOver(t *testing.T) {
 }
 
 func TestDoubtfulPublishesAreNotViolations(t *testing.T) {
-	var calls atomic.Int64
 	wantBroken(t, play(t, deleting, func(r *rig) {
 		r.east.delay = 0
-		r.toy.publish = func(table string, writes []Write) ([]uint64, error) {
-			call := calls.Add(1)
-			if call%5 == 0 {
-				return nil, errDown
-			}
-			versions := r.toy.commit(table, writes)
-			time.Sleep(150 * time.Millisecond) // Answers overtake the acknowledgement.
-			if call%5 == 1 {
-				return nil, errDown
-			}
-			return versions, nil
-		}
+		r.toy.publish = r.toy.publishUnreliably()
 	}))
+}
+
+// publishUnreliably fails one publish in five before it is committed, and one after.
+func (s *toy) publishUnreliably() func(string, []Write) ([]uint64, error) {
+	var calls atomic.Int64
+	return func(table string, writes []Write) ([]uint64, error) {
+		call := calls.Add(1)
+		if call%5 == 0 {
+			return nil, errDown
+		}
+		versions := s.commit(table, writes)
+		time.Sleep(150 * time.Millisecond) // Answers overtake the acknowledgement.
+		if call%5 == 1 {
+			return nil, errDown
+		}
+		return versions, nil
+	}
 }
 
 // When all calls are taken, each one that ends must be replaced by a full batch.

@@ -18,16 +18,16 @@ const publishPatience = time.Minute
 
 // Load connects the trainer and publishes the model, as fast as it is taken.
 func (t *Traffic) Load(ctx context.Context) error {
-	publisher, err := t.options.Connect(ctx, fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index))
+	client, err := t.options.Connect(ctx, fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index))
 	if err != nil {
 		return fmt.Errorf("connect the trainer: %w", err)
 	}
-	t.outbox = newOutbox(t, publisher)
+	t.outbox = newOutbox(t, client)
 	for first := 0; first < t.model.Rows(); first += loadRows {
 		var updates []workload.Update
 		for row := first; row < min(first+loadRows, t.model.Rows()); row++ {
-			if value := t.model.Value(row); value != nil {
-				updates = append(updates, workload.Update{Row: row, Value: value})
+			if weights := t.model.Weights(row); weights != nil {
+				updates = append(updates, workload.Update{Row: row, Weights: weights})
 			}
 		}
 		t.outbox.handOver(updates, 0)

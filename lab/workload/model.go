@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -23,7 +24,7 @@ type Model struct {
 	wholeRows   int
 	// second is how long the model has been trained.
 	second int
-	// locks[row % len] guards a row's weights and absence.
+	// locks[row % len] guards a row's weights, value and absence.
 	locks [1024]sync.RWMutex
 }
 
@@ -31,14 +32,21 @@ type population struct {
 	Population
 	format    client.Format
 	dimension int
+	width     int // the bytes of a row
 	// The whole model has wholeRows of these rows, with serial numbers from
 	// firstSerial. This slice has rows of them, numbered from firstRow.
 	wholeRows, firstSerial int
 	rows, firstRow         int
 	owned                  owned
 
-	weights    []float32
-	absent     []bool
+	weights []float32
+	absent  []bool
+	// values has the published bytes of the rows for which hasValue is set. See KeepValues.
+	values   []byte
+	hasValue []bool
+	// rounding has the bits of a float32: the squared distance by which a row's last rounding moved it.
+	rounding []atomic.Uint32
+
 	norm       *norm
 	writeScale float64
 	writes     urn
@@ -53,7 +61,9 @@ type norm struct {
 
 func (n *norm) publish() { n.mean.Store(math.Float64bits(n.sum / float64(n.rows))) }
 
-// NewModel draws a slice of a model that has size bytes as it is served.
+func (n *norm) load() float64 { return math.Float64frombits(n.mean.Load()) }
+
+// NewModel draws a slice of a model that has size bytes in the formats of its workload's file.
 func NewModel(w *Workload, size int64, seed uint64, slice Slice) (*Model, error) {
 	slice.Count = max(slice.Count, 1)
 	m := &Model{seed: seed, slice: slice}
@@ -83,16 +93,21 @@ func (m *Model) layOut(spec Population, table Table, bytes float64) (*population
 	if err != nil {
 		return nil, err
 	}
+	sizedAs, err := client.ParseFormat(cmp.Or(table.sizedAs, table.Format))
+	if err != nil {
+		return nil, err
+	}
 	p := &population{Population: spec, format: format, firstSerial: m.wholeRows, firstRow: m.rows}
 	if table.Dense {
-		bytesPerWeight := width(format, 2) - width(format, 1)
+		bytesPerWeight := width(sizedAs, 2) - width(sizedAs, 1)
 		p.wholeRows, p.dimension = spec.Layers, int(bytes)/spec.Layers/bytesPerWeight
 	} else {
-		p.wholeRows, p.dimension = int(bytes)/width(format, table.Dimension), table.Dimension
+		p.wholeRows, p.dimension = int(bytes)/width(sizedAs, table.Dimension), table.Dimension
 	}
 	if p.wholeRows <= 0 || p.dimension <= 0 {
 		return nil, fmt.Errorf("population %s would be empty: use a larger size", spec.Name)
 	}
+	p.width = width(format, p.dimension)
 	part, served := m.slice.Part(), client.Table{Name: table.Name, Format: format, Dimension: table.Dimension}
 	p.owned = newOwned(p.wholeRows, func(position int) bool { return part.Holds(served, m.id(uint64(p.firstSerial+position))) })
 	p.rows = len(p.owned.positions)
@@ -107,6 +122,7 @@ func width(format client.Format, dimension int) int {
 
 func (m *Model) initialize(p *population) {
 	p.weights, p.absent = make([]float32, p.rows*p.dimension), make([]bool, p.rows)
+	p.rounding = make([]atomic.Uint32, p.rows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
 	for worker := range squares {
@@ -115,7 +131,7 @@ func (m *Model) initialize(p *population) {
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
 				serial := p.serial(i)
 				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
-				sum += addNoise(p.row(i), d.at(forWeights, serial), initialDeviation)
+				sum += addNoise(p.row(i), d.at(forWeights, serial), p.deviation())
 			}
 			squares[worker] = sum
 		})
@@ -131,6 +147,9 @@ func (m *Model) initialize(p *population) {
 	p.norm.rows += p.rows
 	p.norm.publish()
 }
+
+// deviation returns the standard deviation of the population's weights before any training.
+func (p *population) deviation() float64 { return initialDeviation * cmp.Or(p.Scale, 1) }
 
 // addNoise moves weights, and returns by how much their squared norm grew.
 func addNoise(weights []float32, d *dice, deviation float64) (growth float64) {
@@ -178,48 +197,4 @@ func (m *Model) Name(row int) (table string, id uint64) {
 func (m *Model) Population(row int) string {
 	p, _ := m.locate(row)
 	return p.Name
-}
-
-// Value returns a row's current value as it is published, or nil if it has none.
-func (m *Model) Value(row int) []byte { return m.appendValue(nil, row) }
-
-func (m *Model) appendValue(dst []byte, row int) []byte {
-	p, i := m.locate(row)
-	m.lock(row).RLock()
-	defer m.lock(row).RUnlock()
-	if p.absent[i] {
-		return dst
-	}
-	return client.Encode(dst, p.format, p.row(i))
-}
-
-type scratch struct {
-	value          []byte
-	latest, served []float32
-}
-
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-// Error returns the squared distance of a served value from the row's current
-// one, over the table's mean squared norm. No value counts as all zeros.
-func (m *Model) Error(row int, served []byte) float64 {
-	p, _ := m.locate(row)
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	s.value = m.appendValue(s.value[:0], row)
-	s.latest, s.served = p.decode(s.latest, s.value), p.decode(s.served, served)
-	var sum float64
-	for i, latest := range s.latest {
-		difference := float64(latest - s.served[i])
-		sum += difference * difference
-	}
-	return sum / math.Float64frombits(p.norm.mean.Load())
-}
-
-// decode reuses buffer for the weights of a value that was once published.
-func (p *population) decode(buffer []float32, value []byte) []float32 {
-	if len(value) == 0 {
-		return append(buffer[:0], make([]float32, p.dimension)...)
-	}
-	return client.Decode(buffer[:0], p.format, value)
 }

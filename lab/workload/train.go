@@ -9,11 +9,11 @@ import (
 // adagradHistory is for how many seconds the model is taken to have been trained.
 const adagradHistory = 86400
 
-// Update is a row's value after a second in which it was written.
+// Update is a row's weights after a second in which it was written.
 type Update struct {
 	Row int
-	// Value is nil if the row was deleted.
-	Value []byte
+	// Weights is nil if the row was deleted.
+	Weights []float32
 }
 
 // hit says how many times a rank is written in one second.
@@ -28,7 +28,7 @@ func (m *Model) Train() []Update {
 		shift := p.Writes.Move.shift(time.Duration(m.second)*time.Second, p.rows)
 		for _, h := range drawHits(t.dice, p.writes) {
 			if i := (h.rank + shift) % p.rows; t.write(p, i, h) {
-				updates = append(updates, Update{Row: p.firstRow + i, Value: m.Value(p.firstRow + i)})
+				updates = append(updates, Update{Row: p.firstRow + i, Weights: m.Weights(p.firstRow + i)})
 			}
 		}
 		p.norm.publish()
@@ -72,11 +72,16 @@ func (t trainer) write(p *population, i int, h hit) bool {
 	t.lock(p.firstRow + i).Lock()
 	defer t.lock(p.firstRow + i).Unlock()
 	existed := !p.absent[i]
-	if p.absent[i] = t.dice.Float64() < p.Writes.Deletes; p.absent[i] {
+	p.absent[i] = t.dice.Float64() < p.Writes.Deletes
+	if p.absent[i] {
+		p.rounding[i].Store(0)
 		return existed
 	}
+	if p.hasValue != nil {
+		p.hasValue[i] = false
+	}
 	serial := p.serial(i)
-	deviation := initialDeviation * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
+	deviation := p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {
 		deviation /= math.Sqrt(1 + adagradHistory*t.writeRate(p, h.rank))
 	}

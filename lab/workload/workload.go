@@ -5,6 +5,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type Table struct {
 	Format    string
 	Dimension int
 	Dense     bool
+	// sizedAs is the format that the file gave, if ServeAs has changed it.
+	sizedAs string
 }
 
 // Population is a set of rows of one table that follow the same laws. Its rows
@@ -47,6 +50,8 @@ type Population struct {
 	Layers int
 	// Absent is the part of the rows that do not exist until first written.
 	Absent float64
+	// Scale multiplies the rows' weights and steps. Zero means one.
+	Scale  float64
 	Writes Writes
 	Steps  Steps
 	Reads  Reads
@@ -164,6 +169,32 @@ func Parse(text []byte) (*Workload, error) {
 	return &w, nil
 }
 
+// ServeAs publishes every table but the dense ones in another format. A model of a
+// given size keeps its rows and their training, so it takes more bytes or fewer.
+func (w *Workload) ServeAs(format client.Format) {
+	for i, table := range w.Tables {
+		if !table.Dense {
+			w.Tables[i].sizedAs = cmp.Or(table.sizedAs, table.Format)
+			w.Tables[i].Format = format.String()
+		}
+	}
+}
+
+// ServedBytes returns about how many bytes a model of the given size takes as it is served.
+func (w *Workload) ServedBytes(size int64) (served float64) {
+	for _, population := range w.Populations {
+		table, _ := w.table(population.Table)
+		bytes := population.Share * float64(size)
+		if table.sizedAs != "" {
+			now, _ := client.ParseFormat(table.Format) // Parse has checked both
+			before, _ := client.ParseFormat(table.sizedAs)
+			bytes *= float64(width(now, table.Dimension)) / float64(width(before, table.Dimension))
+		}
+		served += bytes
+	}
+	return served
+}
+
 func nearOne(x float64) bool { return x > 0.9999 && x < 1.0001 }
 
 func (w *Workload) check(p Population) error {
@@ -175,6 +206,8 @@ func (w *Workload) check(p Population) error {
 		return errors.New("layers: give a positive count for a dense table, and none for others")
 	case p.Share <= 0 || p.Reads.Share < 0:
 		return errors.New("share must be above 0, and reads.share at least 0")
+	case p.Scale < 0:
+		return errors.New("scale must be above 0")
 	case p.Writes.Changed < 0 || p.Writes.Changed >= 1:
 		return errors.New("writes.changed must be at least 0 and below 1")
 	case p.Writes.Changed > 0 && p.Writes.Within <= 0:

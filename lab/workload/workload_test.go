@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -165,8 +166,8 @@ func TestCreepingRowsAddUpTinySteps(t *testing.T) {
 	loud, creeping := m.populations[0].firstRow, m.populations[1].firstRow
 	loudBefore, before := m.Value(loud), m.Value(creeping)
 	writes := float64(writesOver(m, 3600)[creeping])
-	near(t, "error of a creeping row left behind", m.Error(creeping, before), math.Pow(0.0005*writes, 2), 0.4)
-	if m.Error(loud, loudBefore) < 100*m.Error(creeping, before) {
+	near(t, "error of a creeping row left behind", m.Errors(creeping, before).Served, math.Pow(0.0005*writes, 2), 0.4)
+	if m.Errors(loud, loudBefore).Served < 100*m.Errors(creeping, before).Served {
 		t.Error("loud rows do not outweigh creeping ones")
 	}
 }
@@ -202,9 +203,9 @@ func TestErrorIsRelativeToTheTablesNorm(t *testing.T) {
 	m := draw(t, load(t, "reference"), 256*1000, Slice{})
 	served := client.Decode(nil, client.FP16, m.Value(7))
 	served[3] += 0.5
-	near(t, "error of one wrong weight", m.Error(7, client.Encode(nil, client.FP16, served)), 0.25/1.28, 0.02)
-	near(t, "error of not found", m.Error(7, nil), 1, 0.4)
-	if e := m.Error(7, m.Value(7)); e != 0 {
+	near(t, "error of one wrong weight", m.Errors(7, client.Encode(nil, client.FP16, served)).Served, 0.25/1.28, 0.02)
+	near(t, "error of not found", m.Errors(7, nil).Served, 1, 0.4)
+	if e := m.Errors(7, m.Value(7)).Served; e != 0 {
 		t.Errorf("the current value has error %g", e)
 	}
 }
@@ -238,9 +239,9 @@ func TestTheSeedDecidesEverything(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 20 {
-			train(m, func(row int) { trace = m.appendValue(trace, row) })
+			train(m, func(row int) { trace = append(trace, m.Value(row)...) })
 		}
-		return m.appendValue(trace, m.NewAudience("east").Lookup(0)[0])
+		return append(trace, m.Value(m.NewAudience("east").Lookup(0)[0])...)
 	}
 	if first := run(1); !bytes.Equal(first, run(1)) || bytes.Equal(first, run(2)) {
 		t.Error("runs do not follow the seed")
@@ -261,6 +262,25 @@ func TestBadFilesAreExplained(t *testing.T) {
 		if _, err := Parse(bytes.Replace(good, []byte(c[0]), []byte(c[1]), 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %q for %q: %v", c[1], c[0], err)
 		}
+	}
+}
+
+func TestAnotherFormatKeepsTheRowsAndTheirTraining(t *testing.T) {
+	own, err := NewModel(load(t, "reference"), 1<<20, 1, Slice{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := load(t, "reference")
+	w.ServeAs(client.Int8)
+	other, err := NewModel(w, 1<<20, 1, Slice{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if other.Rows() != own.Rows() || !reflect.DeepEqual(other.Train(), own.Train()) {
+		t.Error("the format changed the model or its training")
+	}
+	if width := len(other.Value(0)); width != 136 || w.ServedBytes(256) != 136 {
+		t.Errorf("a row has %d bytes and counts as %g, want 136", width, w.ServedBytes(256))
 	}
 }
 

@@ -16,4 +16,4 @@ expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: ready_after_s, at_least: 0}
 targets:
-  - {figure: others_rise, at_most: 0.1}
+  - {figure: others_rise, at_most: 0.1, precisions: [exact, fixed]}

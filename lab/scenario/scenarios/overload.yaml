@@ -4,6 +4,8 @@ concerned: "*"
 faults:
   - {at: 5m, do: budget, links: training>*, scale: 0.1, for: 25m}
 expect:
-  - {figure: dropouts, at_least: 1}
-  - {figure: warning_lead_s, at_least: 60}
+  - {figure: dropouts, at_least: 1, precisions: [exact]}
+  - {figure: warning_lead_s, at_least: 60, precisions: [exact]}
+  # Rounded rows may hold the bound even then.
+  - {figure: warning_lead_s, at_least: 60, precisions: [auto, fixed], if_measured: true}
   - {figure: ready_after_s, at_least: 0}

@@ -7,5 +7,7 @@ faults:
 expect:
   - {figure: dropouts, at_least: 1, at_most: 1}
   - {figure: bystanders_not_ready, at_most: 0}
-  - {figure: others_rise, at_most: 0.10}
+  - {figure: others_rise, at_most: 0.10, precisions: [exact, fixed]}
+  # With auto hardly a row waits, and a tenth of next to nothing is noise.
+  - {figure: others_rise_s, at_most: 0.5, precisions: [auto]}
   - {figure: ready_after_s, at_least: 0}

@@ -13,8 +13,12 @@ faults:
   - {at: 6h, do: budget, links: training>*, scale: 0.032, for: 30m, topologies: [mesh, shared-egress]}
 expect:
   - {figure: creeping_worst_staleness_s, at_most: 900}
-  - {figure: creeping_error_growth, at_most: 0.25}
+  - {figure: creeping_error_growth, at_most: 0.25, precisions: [exact]}
+  # A creeping row that rounding held still would have no served error, and ever more total error.
+  - {figure: creeping_total_error_growth, at_most: 0.25, precisions: [auto, fixed]}
   - {figure: not_ready_before_faults, at_most: 0}
-  - {figure: dropouts, at_least: 1}
-  - {figure: warning_lead_s, at_least: 60}
+  - {figure: dropouts, at_least: 1, precisions: [exact]}
+  - {figure: warning_lead_s, at_least: 60, precisions: [exact]}
+  # Rounded rows may hold the bound even then.
+  - {figure: warning_lead_s, at_least: 60, precisions: [auto, fixed], if_measured: true}
   - {figure: ready_after_s, at_least: 0}
