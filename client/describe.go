@@ -13,12 +13,21 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// describer is describe or describePatiently.
+// describer is describe, describeNodes or describePatiently.
 type describer func(context.Context, *grpc.ClientConn) (*freshetv1.DescribeResponse, error)
 
 // describe asks one node for the shape of the cluster.
 func describe(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
-	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{})
+	return askDirectory(ctx, connection, &freshetv1.DescribeRequest{})
+}
+
+// describeNodes leaves out the tables. It is for an operator's calls, which must work on a cluster that has yet to record them.
+func describeNodes(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+	return askDirectory(ctx, connection, &freshetv1.DescribeRequest{WithoutTables: true})
+}
+
+func askDirectory(ctx context.Context, connection *grpc.ClientConn, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ const replacePatience = 10 * time.Second
 // three voters again, and calls progress whenever a group's members change.
 // Stopping early undoes nothing, and calling it again is safe.
 func Replace(ctx context.Context, origins []string, dead, successor string, progress func(group int, members []string), options ...grpc.DialOption) error {
-	cluster, err := describeOrigin(ctx, origins, options, describe)
+	cluster, err := describeOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 		case <-time.After(200 * time.Millisecond):
 		}
 		// The successor may be listed only now, and may already lead a group.
-		if newer, err := describeOrigin(ctx, origins, options, describe); err == nil {
+		if newer, err := describeOrigin(ctx, origins, options, describeNodes); err == nil {
 			cluster = newer
 		}
 	}
@@ -68,7 +68,7 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 // if they are without a leader. Acknowledged rows that only other nodes hold are
 // lost. It returns what was done, by group.
 func Override(ctx context.Context, origins []string, groups []int, options ...grpc.DialOption) (map[int][]string, error) {
-	cluster, err := describeOrigin(ctx, origins, options, describe)
+	cluster, err := describeOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return nil, err
 	}

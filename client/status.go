@@ -12,7 +12,7 @@ import (
 
 // Status returns the state of the whole cluster, given the address of one or more origin nodes.
 func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (*freshetv1.StatusResponse, error) {
-	connection, _, err := quickestOrigin(ctx, origins, options, describe)
+	connection, _, err := quickestOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (
 // Verify compares every copy in the cluster with the one that feeds it, and
 // mends what differs. It waits until that is done, which on a large model is slow.
 func Verify(ctx context.Context, origins []string, options ...grpc.DialOption) (*freshetv1.VerifyResponse, error) {
-	connection, _, err := quickestOrigin(ctx, origins, options, describe)
+	connection, _, err := quickestOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func Hosts(ctx context.Context, relay string, options ...grpc.DialOption) ([]*fr
 		return nil, err
 	}
 	defer connection.Close()
-	description, err := describe(ctx, connection)
+	description, err := describeNodes(ctx, connection)
 	if err == nil && description.Role != freshetv1.Role_ROLE_RELAY {
 		return nil, fmt.Errorf("%s is not a relay: give a relay's address", description.Node)
 	}

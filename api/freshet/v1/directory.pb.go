@@ -191,7 +191,9 @@ func (Precision) EnumDescriptor() ([]byte, []int) {
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Spares a relay from listing its hosts, of which there may be thousands.
-	WithoutHosts  bool `protobuf:"varint,1,opt,name=without_hosts,json=withoutHosts,proto3" json:"without_hosts,omitempty"`
+	WithoutHosts bool `protobuf:"varint,1,opt,name=without_hosts,json=withoutHosts,proto3" json:"without_hosts,omitempty"`
+	// Has an origin node or relay answer with no tables, and so even before it knows them.
+	WithoutTables bool `protobuf:"varint,30,opt,name=without_tables,json=withoutTables,proto3" json:"without_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetWithoutHosts() bool {
 	if x != nil {
 		return x.WithoutHosts
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetWithoutTables() bool {
+	if x != nil {
+		return x.WithoutTables
 	}
 	return false
 }
@@ -676,9 +685,10 @@ var File_freshet_v1_directory_proto protoreflect.FileDescriptor
 const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1afreshet/v1/directory.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"6\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"]\n" +
 	"\x0fDescribeRequest\x12#\n" +
-	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\"\xe1\x03\n" +
+	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\x12%\n" +
+	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\"\xe1\x03\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +

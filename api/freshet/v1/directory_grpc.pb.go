@@ -29,7 +29,9 @@ const (
 // DirectoryService tells hosts and clients what they need to know of a cluster, so
 // that they need no configuration file. Every node serves it.
 type DirectoryServiceClient interface {
-	// Describe returns the cluster's shape, as the node asked knows it.
+	// Describe returns the cluster's shape, as the node asked knows it. Tables, their
+	// formats and dimensions, the bound and the order of relays are as the origin recorded
+	// them, whatever the node's file says. A node that has not learned them yet answers UNAVAILABLE.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 }
 
@@ -58,7 +60,9 @@ func (c *directoryServiceClient) Describe(ctx context.Context, in *DescribeReque
 // DirectoryService tells hosts and clients what they need to know of a cluster, so
 // that they need no configuration file. Every node serves it.
 type DirectoryServiceServer interface {
-	// Describe returns the cluster's shape, as the node asked knows it.
+	// Describe returns the cluster's shape, as the node asked knows it. Tables, their
+	// formats and dimensions, the bound and the order of relays are as the origin recorded
+	// them, whatever the node's file says. A node that has not learned them yet answers UNAVAILABLE.
 	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	mustEmbedUnimplementedDirectoryServiceServer()
 }

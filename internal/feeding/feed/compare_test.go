@@ -17,7 +17,8 @@ import (
 // compare opens a session with a receiver, and stops before any row is sent.
 func (p deltaPair) compare(to *Partition) {
 	receiver, request := to.Subscribe()
-	sender, err := p.feed.Open(0, request)
+	sender := p.feed.Open(0, request)
+	var err error
 	for err == nil && sender.Comparing() {
 		message := sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, new(Scratch), nil)[0]
 		reply, refusal := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
@@ -73,7 +74,8 @@ func TestAComparisonAsksWhileAnswersAreOnTheirWay(t *testing.T) {
 	for _, serving := range []bool{false, true} {
 		receiver, request := p.to.Subscribe()
 		feed := p.from.NewFeed(Options{Policy: priority.OldestFirst})
-		sender, err := feed.Open(0, request)
+		sender := feed.Open(0, request)
+		var err error
 		var answers []*wire.Differences
 		for err == nil && sender.Comparing() {
 			for _, message := range sender.Next(0, Pace{Bytes: 6 << 10, Serving: serving}, new(Scratch), nil) {
@@ -97,10 +99,7 @@ func TestOnlyAnEagerFeedSendsRowsBeforeItsComparisonIsAnswered(t *testing.T) {
 		p := newDeltaPair(t)
 		p.train(p.from, 0, 1, 0.1)
 		_, request := p.to.Subscribe()
-		sender, err := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: eager}).Open(0, request)
-		if err != nil {
-			t.Fatal(err)
-		}
+		sender := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: eager}).Open(0, request)
 		p.train(p.from, 0, 2, 0.1)
 		var sent []*wire.Message
 		for range 4 {

@@ -24,7 +24,7 @@ func (p deltaPair) newMember() *member {
 	m := &member{T: p.T, from: p.from, to: newDeltaPair(p.T).to}
 	var request *wire.Subscribe
 	m.receiver, request = m.to.Subscribe()
-	m.sender, _ = p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(0, request)
+	m.sender = p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(0, request)
 	m.drain()
 	return m
 }

@@ -46,9 +46,7 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	var cut []*Feed
 	for range 3 {
 		cut = append(cut, p.from.NewFeed(Options{Policy: priority.Priority, Delta: true}))
-		if _, err := cut[len(cut)-1].Open(0, &wire.Subscribe{Frontier: 1}); err != nil {
-			t.Fatal(err)
-		}
+		cut[len(cut)-1].Open(0, &wire.Subscribe{Frontier: 1})
 	}
 	before := weigh(p.from)
 	for first := uint64(0); first < rows; first += 100 {
@@ -127,7 +125,8 @@ func TestTheFrontierMovesAndStaysTrueThoughRowsAreAlwaysSpilled(t *testing.T) {
 	p.from.account.memory.Fixed = 16 << 10
 	p.publish(0, rows)
 	receiver, request := p.to.Subscribe()
-	sender, err := p.feed.Open(0, request)
+	sender := p.feed.Open(0, request)
+	var err error
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
 	changes := map[row.Key][]row.Version{}
 	for round := 0; err == nil && round < rounds; round++ {

@@ -43,8 +43,8 @@ func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priori
 }
 
 // SetWeight says how much a table's staleness counts.
-func (p *Partition) SetWeight(table row.Table, weight float64) {
-	p.planner.SetWeight(p.Rows.Table(table).Number, weight)
+func (p *Partition) SetWeight(table *rowset.Table, weight float64) {
+	p.planner.SetWeight(table.Number, weight)
 }
 
 // Arrival describes how a row reached this copy.

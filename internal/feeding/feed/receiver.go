@@ -210,7 +210,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	return nil
 }
 
-// maxTables bounds what a peer can make a partition allocate.
+// maxTables bounds what a sender can make a partition allocate.
 const maxTables = 1 << 16
 
 // tableNamed returns the table that a message names.

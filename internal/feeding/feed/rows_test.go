@@ -56,7 +56,8 @@ func (p deltaPair) train(copy *Partition, firstID uint64, version row.Version, s
 // open begins a session. Each call of send sends all that the receiver lacks, and returns the bytes of blocks for each row.
 func (p deltaPair) open() (send func() (perRow float64)) {
 	receiver, request := p.to.Subscribe()
-	sender, err := p.feed.Open(0, request)
+	sender := p.feed.Open(0, request)
+	var err error
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
 	return func() (perRow float64) {
 		for err == nil && !sender.Idle() {
@@ -152,6 +153,7 @@ func TestARowThatWasSentIsNotDatedFromARelaysOldFrontier(t *testing.T) {
 
 func TestARowThatReachedTheReceiverFirstIsNotCodedAgainstOurOlderValue(t *testing.T) {
 	p := newDeltaPair(t)
+	p.from.Rows.Table(deltaTable)
 	p.train(p.to, 0, 3, 0.1) // from another sender, which is ahead of us
 	send := p.open()
 	send()
@@ -161,6 +163,23 @@ func TestARowThatReachedTheReceiverFirstIsNotCodedAgainstOurOlderValue(t *testin
 	}
 	p.train(p.from, 0, 4, 0.001)
 	send()
+}
+
+func TestASenderKeepsNoTableOfItsReceiverAndNoticesWhenItGainsOne(t *testing.T) {
+	p := newDeltaPair(t)
+	p.train(p.to, 0, 3, 0.1)
+	_, request := p.to.Subscribe()
+	sender := p.feed.Open(0, request)
+	if tables := len(p.from.Rows.Tables()); tables != 0 || sender.MissedATable() {
+		t.Errorf("the sender has %d tables", tables)
+	}
+	p.train(p.from, 0, 2, 0.1)
+	if !sender.MissedATable() {
+		t.Error("the session goes on, though it never compared the table")
+	}
+	if p.feed.Open(0, request).MissedATable() {
+		t.Error("a new session must end too")
+	}
 }
 
 func TestABlockWithBasesMustPassBothHalvesOfItsChecksum(t *testing.T) {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
@@ -26,6 +27,9 @@ type Sender struct {
 	promised row.Version
 	// horizon is this copy's, when the session began.
 	horizon row.Version
+	// tables is how many this copy had when the session began, and uncompared says that the receiver had others.
+	tables     int
+	uncompared bool
 	// marksSent is the time of the last mark that the receiver has.
 	marksSent time.Duration
 	// sent counts the messages that carry rows. In a convoy, levelAt is that count when the outbox was last empty.
@@ -46,13 +50,11 @@ type Pace struct {
 }
 
 // Open begins a session. It replaces the feed's last one, which must not be used again.
-func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error) {
+//
+// Only the sender's own tables are compared, since a receiver may not make it keep any. They include
+// every table with a change up to its frontier: a copy takes on each table that its own sender compares.
+func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
-	for _, id := range request.Tables {
-		if _, err := f.partition.tableNamed(id); err != nil {
-			return nil, err
-		}
-	}
 	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.strangers = theirs, max(f.strangers, theirs)
 	f.catchUp(theirs)
@@ -65,9 +67,11 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) (*Sender, error)
 		promised:   theirs,
 		knowsGrids: request.KnowsGrids,
 		horizon:    rows.Horizon,
+		tables:     len(rows.Tables()),
+		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
-	return f.sender, nil
+	return f.sender
 }
 
 // Close ends the session. The feed goes on recording.
@@ -87,6 +91,12 @@ func (s *Sender) Comparing() bool { return !s.opening.done() }
 // the session began. Only a new session can make up for them.
 func (s *Sender) Outrun() bool {
 	return max(s.horizon, s.promised) < s.feed.partition.Rows.Horizon
+}
+
+// MissedATable reports whether this copy has gained a table that the receiver may have had first, from another sender.
+// Those rows were not compared, so they could be coded against the wrong bases. Only a new session finds out about them.
+func (s *Sender) MissedATable() bool {
+	return s.uncompared && len(s.feed.partition.Rows.Tables()) > s.tables
 }
 
 // HandleDifferences takes the receiver's reply to a Digests.

@@ -24,7 +24,8 @@ func TestSpilledRowsMeetTheTarget(t *testing.T) {
 		}
 		p.to.Rows.Frontier = p.from.Rows.Frontier
 		receiver, request := p.to.Subscribe()
-		sender, err := p.feed.Open(0, request)
+		sender := p.feed.Open(0, request)
+		var err error
 		bytes := rowsInStep * (keyAndVersionBytes + deltaTable.Width())
 		pace, scratch := Pace{Bytes: bytes, BytesPerSecond: float64(bytes) / step.Seconds()}, new(Scratch)
 		var oldest time.Duration

@@ -91,17 +91,18 @@ func TestAnAnchoredMarkIsNeverYoungerThanTheTruth(t *testing.T) {
 }
 
 func TestGateShutsBeforeTheBoundAndDoesNotFlap(t *testing.T) {
-	gate := Gate{Bound: 900 * time.Second}
+	const bound = 900 * time.Second
+	var gate Gate
 	for _, next := range []struct {
 		age  time.Duration
 		open bool
 	}{{880, false}, {860, true}, {890, true}, {892, false}, {890, false}, {864, true}} {
-		gate.Observe(next.age * time.Second)
-		if gate.Admits(next.age*time.Second) != next.open {
+		gate.Observe(next.age*time.Second, bound)
+		if gate.Admits(next.age*time.Second, bound) != next.open {
 			t.Errorf("at %d s, open is not %v", next.age, next.open)
 		}
 	}
-	if gate.Admits(900 * time.Second) {
+	if gate.Admits(bound, bound) {
 		t.Error("an open gate admits an age at the bound")
 	}
 }

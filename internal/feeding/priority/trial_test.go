@@ -193,7 +193,7 @@ func (t *trial) empty() {
 // recover runs for so many minutes. It returns after how many of them the receiver
 // was within the bound for good, and how often it fell out again before that.
 func (t *trial) recover(minutes int) (readyAfter float64, flaps int) {
-	gate, ready := frontier.Gate{Bound: bound}, false
+	gate, ready := frontier.Gate{}, false
 	for start := t.second; t.second < start+60*minutes; {
 		t.advance(ready, false)
 		oldest := t.now()
@@ -203,14 +203,14 @@ func (t *trial) recover(minutes int) (readyAfter float64, flaps int) {
 			}
 		}
 		age := t.now() - oldest + proofLag
-		if !gate.Admits(age) {
+		if !gate.Admits(age, bound) {
 			readyAfter = float64(t.second-start) / 60
 			if ready {
 				flaps++
 			}
 		}
-		gate.Observe(age)
-		ready = gate.Admits(age)
+		gate.Observe(age, bound)
+		ready = gate.Admits(age, bound)
 	}
 	return readyAfter, flaps
 }

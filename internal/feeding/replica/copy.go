@@ -2,7 +2,6 @@ package replica
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +48,6 @@ func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
 	if options.Self.Role != Origin {
 		c.relays = options.Relays(id)
 	}
-	c.gate.Bound = options.Bound
 	c.retryAt = map[*Peer]time.Duration{}
 	c.lookups = newLookups(options.Self.Incarnation + uint64(id))
 	c.install(now, c.newContents(rowset.New()))
@@ -77,7 +75,7 @@ func (c *Copy) newContents(rows *rowset.Set) contents {
 
 func (c *Copy) install(now time.Duration, made contents) {
 	c.contents, c.upkeep, c.trackedSince = made, upkeep{}, now
-	c.applyWeights()
+	c.prepareTables()
 }
 
 // uninstall ends every session and frees the contents.
@@ -95,15 +93,6 @@ func (c *Copy) close() {
 	defer c.mu.Unlock()
 	c.uninstall()
 	c.closed, c.leading = true, false
-}
-
-func (c *Copy) applyWeights() {
-	c.node.mu.Lock()
-	weights := c.node.weights
-	c.node.mu.Unlock()
-	for _, table := range slices.Sorted(maps.Keys(weights)) {
-		c.partition.SetWeight(table, weights[table])
-	}
 }
 
 // tick is given the peers that are not hosts, and adds this partition to the node's next offer.
@@ -155,4 +144,4 @@ func (c *Copy) disconnect(peer *Peer) {
 func (c *Copy) asOf() time.Duration { return c.partition.Timeline.AsOf(c.partition.Rows.Frontier) }
 
 // bound is the staleness bound, or a stand-in where that is switched off.
-func (c *Copy) bound() time.Duration { return max(c.options.Bound, c.options.Target*3/2) }
+func (c *Copy) bound() time.Duration { return max(c.node.Bound(), c.options.Target*3/2) }

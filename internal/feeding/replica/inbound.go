@@ -43,6 +43,7 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	}
 	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
 	c.inbound = append(c.inbound, in)
+	peer.subscribed.Store(true)
 	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
 }
 

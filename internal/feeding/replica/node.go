@@ -11,6 +11,7 @@
 //   - they go out by outbound.go, in the turns that turn.go and queue.go share out;
 //   - a relay chooses whom to take them from in source.go and diversion.go, a host in standby.go;
 //   - lookup.go reads them, if ready.go allows, and reads.go reports what was read;
+//   - catalog.go passes down the tables and the bound that the origin recorded;
 //   - lending.go and senders.go agree on who may spend a site's budgets.
 //
 // It is safe for concurrent use. Locks are taken in the order Copy, then Node
@@ -63,6 +64,7 @@ type Options struct {
 	Self       Identity
 	Partitions int
 	// A change should arrive within Target, and must within Bound. A Bound of zero is none.
+	// The catalog's bound prevails, once it is known.
 	Target, Bound time.Duration
 
 	// Policy and Delta say how feeds send across sites. FeedMemory is feed.Memory's Fixed.
@@ -94,6 +96,7 @@ type Node struct {
 	offer    atomic.Pointer[offer]
 	reach    atomic.Int32
 	traffic  traffic
+	catalog  knownCatalog
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
@@ -182,18 +185,6 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	for _, peer := range peers {
 		peer.tick(now)
-	}
-}
-
-// SetWeights says how much each table's staleness counts. The map must not change afterwards.
-func (n *Node) SetWeights(weights map[row.Table]float64) {
-	n.mu.Lock()
-	n.weights = weights
-	n.mu.Unlock()
-	for c := range n.held {
-		c.mu.Lock()
-		c.applyWeights()
-		c.mu.Unlock()
 	}
 }
 

@@ -76,11 +76,8 @@ func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
 	}
 	c.outbound = append(c.outbound, out)
 	s.peer.attach(out)
-	var err error
-	if out.sender, err = out.feed.Open(now, request); err != nil {
-		c.fail(out, err)
-		return
-	}
+	s.peer.fed.Store(true)
+	out.sender = out.feed.Open(now, request)
 	out.notify()
 }
 
@@ -104,9 +101,7 @@ func (c *Copy) attachFeed(out *outbound) bool {
 }
 
 func (c *Copy) closeOutbound(out *outbound, keep tenths) {
-	if out.sender != nil {
-		out.sender.Close()
-	}
+	out.sender.Close()
 	if out.region != nil {
 		out.region.session, out.region.keep = nil, keep
 	} else {
@@ -176,6 +171,10 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if out.sender == nil {
+		return messages
+	}
+	if out.sender.MissedATable() {
+		c.end(out)
 		return messages
 	}
 	before := len(messages)

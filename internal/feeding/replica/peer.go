@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -35,12 +36,15 @@ type Peer struct {
 	offer         atomic.Pointer[offer] // the remote's
 	senders       atomic.Uint32         // the remote's count of this site
 	heard         atomic.Int64          // when its last frame came
+	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
+	fed, subscribed atomic.Bool
 
 	decoder coding.Decoder // Receive's own
 	scratch feed.Scratch   // Next's own
 	credit  layerCredit    // Next's own
 	// promisedAge is Next's own: the proved age of the frontier in its last Progress. It sizes turns.
 	promisedAge time.Duration
+	catalogSent *catalog.Catalog // Next's own
 
 	mu sync.Mutex
 	// outbox is the small messages that go ahead of rows.
@@ -108,6 +112,9 @@ func (p *Peer) Receive(now time.Duration, encoded []byte) error {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", p.remote.Name)
 	}
 	if err := p.receiveHeader(now, &frame); err != nil {
+		return err
+	}
+	if err := p.receiveCatalog(frame.Catalog); err != nil {
 		return err
 	}
 	p.receiveBacking(frame.Backing)

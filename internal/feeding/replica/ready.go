@@ -71,7 +71,7 @@ func (c *Copy) ready(now time.Duration) error {
 		reason = Stopped
 	case !c.restored:
 		reason = Restoring
-	case !c.gate.Admits(now - c.asOf()):
+	case !c.gate.Admits(now-c.asOf(), c.node.Bound()):
 		reason = Stale
 	default:
 		return nil
@@ -92,7 +92,7 @@ func ageSince(now, since time.Duration) time.Duration {
 
 func (c *Copy) observe(now time.Duration) {
 	asOf := c.asOf()
-	c.gate.Observe(now - asOf)
+	c.gate.Observe(now-asOf, c.node.Bound())
 	// Holding all that had been published at some moment after the start is always enough.
 	if asOf >= c.started {
 		c.restore()

@@ -89,6 +89,7 @@ func (p *Peer) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 			}
 		}
 	}
+	frame.Catalog = p.catalogToSend()
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, frame) // fails only on a string, and a frame has none
 	return dst
 }

@@ -41,7 +41,10 @@ type Frame struct {
 	Messages []*Message `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
 	Backing  *Backing   `protobuf:"bytes,7,opt,name=backing,proto3" json:"backing,omitempty"`
 	// How many origin nodes or relays the sender knows of in the receiver's site. Zero is no change.
-	Senders       uint32 `protobuf:"varint,8,opt,name=senders,proto3" json:"senders,omitempty"`
+	Senders uint32 `protobuf:"varint,8,opt,name=senders,proto3" json:"senders,omitempty"`
+	// What the sender knows the origin to have recorded, if that has changed; see package catalog.
+	// It is taken in before the messages.
+	Catalog       []byte `protobuf:"bytes,30,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,13 @@ func (x *Frame) GetSenders() uint32 {
 		return x.Senders
 	}
 	return 0
+}
+
+func (x *Frame) GetCatalog() []byte {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
 }
 
 // Backing is a vote that a relay may spend shares of its region's budgets; see package loan.
@@ -581,7 +591,8 @@ type Subscribe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Frontier uint64                 `protobuf:"varint,1,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	// The newest version for which the receiver has a mark.
-	Marked uint64   `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
+	Marked uint64 `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
+	// The receiver's tables. The sender keeps none of them, and notes only whether it lacks any.
 	Tables []uint64 `protobuf:"fixed64,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	// Whether this relay displaces its sibling as the region's receiver.
 	Preferred bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
@@ -2016,7 +2027,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\x92\x02\n" +
+	"wire.proto\x12\ffreshet.wire\"\xac\x02\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -2025,7 +2036,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
 	"\bmessages\x18\x06 \x03(\v2\x15.freshet.wire.MessageR\bmessages\x12/\n" +
 	"\abacking\x18\a \x01(\v2\x15.freshet.wire.BackingR\abacking\x12\x18\n" +
-	"\asenders\x18\b \x01(\rR\asenders\"M\n" +
+	"\asenders\x18\b \x01(\rR\asenders\x12\x18\n" +
+	"\acatalog\x18\x1e \x01(\fR\acatalog\"M\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1c\n" +

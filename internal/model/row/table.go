@@ -27,6 +27,9 @@ func NewTable(name string, format Format, dimension int) Table {
 	return Table(xxh3.HashString(name)<<20 | uint64(format)<<16 | uint64(uint16(dimension)))
 }
 
+// Named reports whether t is a table of that name, in whatever shape.
+func (t Table) Named(name string) bool { return t == NewTable(name, t.Format(), t.Dimension()) }
+
 // Format returns how the table's weights are laid out.
 func (t Table) Format() Format { return Format(t >> 16 & 0xf) }
 

@@ -52,6 +52,8 @@ var access = map[string]roles{
 	"/freshet.v1.MembershipService/Replace":  operators,
 	"/freshet.v1.MembershipService/Override": operators,
 
+	"/freshet.report.v1.CatalogService/Catalog": origins,
+
 	"/freshet.report.v1.ReportService/Report": origins,
 	"/freshet.report.v1.ReportService/Audit":  origins,
 

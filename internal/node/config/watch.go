@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 const pollEvery = 250 * time.Millisecond
@@ -20,6 +22,10 @@ const pollEvery = 250 * time.Millisecond
 // A file that is wrong, or asks for more than a running node can change, is
 // refused whole. It is safe for concurrent use.
 type Watcher struct {
+	// Recorded, if set before Run, returns the origin's catalog. A table that is not
+	// recorded as the file had it may be changed, so that a wrong file can be put right.
+	Recorded func() *catalog.Catalog
+
 	path string
 	log  *slog.Logger
 	seen []byte // the text last acted on; only Run touches it
@@ -35,7 +41,7 @@ func Watch(path string, log *slog.Logger) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Watcher{path: path, log: log, current: config}, nil
+	return &Watcher{Recorded: func() *catalog.Catalog { return nil }, path: path, log: log, current: config}, nil
 }
 
 // Current returns the newest configuration that was accepted.
@@ -95,7 +101,7 @@ func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply fun
 func (w *Watcher) reload(text []byte, apply func(*Config)) {
 	next, err := Parse(text)
 	if err == nil {
-		err = w.Current().CanBecome(next)
+		err = w.Current().asRecorded(w.Recorded()).CanBecome(next)
 	}
 	if err != nil {
 		w.refuse(fmt.Errorf("%s: %w", w.path, err))

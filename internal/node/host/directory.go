@@ -17,7 +17,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -31,15 +30,15 @@ const (
 	askPatience = time.Second
 	// askRest is the least time between two rounds of asking.
 	askRest = 200 * time.Millisecond
-	// followEvery is how often, on average, a host asks without a reason to.
+	// followEvery is how often, on average, a host that has joined asks again.
 	followEvery = 30 * time.Second
 )
 
 // errWrongRelay says that a node answered, but is not a relay of the host's region.
 var errWrongRelay = errors.New("give --relay the address of a relay of the region, or correct --region")
 
-// directory is what a host knows of its cluster. Tables may be added while it
-// runs; all else is fixed when it joins.
+// directory is what a relay has told a host of its cluster. The host takes its partitions and relays
+// from that when it joins. It takes its tables and its bound from the catalog, which comes with the rows.
 type directory struct {
 	region      string
 	credentials *trust.Credentials
@@ -48,25 +47,16 @@ type directory struct {
 	// relays is whom to ask, in order. Only join and then follow touch it.
 	relays []string
 
-	cluster atomic.Pointer[cluster]
-	// wanted has follow ask at once.
-	wanted chan struct{}
+	description atomic.Pointer[freshetv1.DescribeResponse]
 
-	mu sync.Mutex
-	// asked is closed, and replaced, when the next round of asking has ended.
-	asked   chan struct{}
+	mu      sync.Mutex
 	trouble error
-}
-
-type cluster struct {
-	description *freshetv1.DescribeResponse
-	tables      map[string]row.Table
 }
 
 func newDirectory(options Options, folder disk.FS) *directory {
 	d := &directory{
 		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, relays: strings.Split(options.Relay, ","),
-		wanted: make(chan struct{}, 1), asked: make(chan struct{}), trouble: errors.New("none has answered yet"),
+		trouble: errors.New("none has answered yet"),
 	}
 	// Without the file there is only one relay to ask, which is how every host begins.
 	_ = checkpoint.Read(folder, relaysFile, d.region, func(r io.Reader) error {
@@ -92,7 +82,7 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 			description, err := d.askRelay(ctx, address)
 			if err == nil {
 				d.setTrouble(nil)
-				d.adopt(description)
+				d.description.Store(description)
 				return description, nil
 			}
 			if i == 0 && errors.Is(err, errWrongRelay) {
@@ -108,10 +98,10 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 	}
 }
 
-// follow learns of new tables until ctx ends. The caller owns the data folder.
+// follow keeps the tables' settings up to date until ctx ends. The caller owns the data folder.
 func (d *directory) follow(ctx context.Context) {
 	var relays []string
-	for _, relay := range d.cluster.Load().description.Relays {
+	for _, relay := range d.description.Load().Relays {
 		relays = append(relays, relay.Address)
 	}
 	d.addRelays(relays...)
@@ -121,35 +111,22 @@ func (d *directory) follow(ctx context.Context) {
 	}); err != nil {
 		d.log.Warn("cannot remember the region's relays", "error", err)
 	}
-	for clock.Sleep(ctx, askRest) {
-		select {
-		case <-ctx.Done():
-		case <-d.wanted:
-		case <-time.After(followEvery/2 + rand.N(followEvery)):
-		}
-		d.mu.Lock()
-		asked := d.asked
-		d.asked = make(chan struct{})
-		d.mu.Unlock()
+	for clock.Sleep(ctx, followEvery/2+rand.N(followEvery)) {
 		d.refresh(ctx)
-		close(asked)
 	}
 }
 
 // refresh takes the tables of the first relay that answers.
 func (d *directory) refresh(ctx context.Context) {
 	for i, address := range d.relays {
-		next, known := d.describe(), d.cluster.Load().description
+		next, known := d.describe(), d.description.Load()
 		told, err := d.askRelay(ctx, address)
 		if err != nil || told.Fingerprint != known.Fingerprint {
 			continue
 		}
 		d.relays[0], d.relays[i] = address, d.relays[0]
-		// A relay whose file is behind the others' must not take a table away.
-		next.Tables = append(slices.DeleteFunc(next.Tables, func(old *freshetv1.Table) bool {
-			return slices.ContainsFunc(told.Tables, func(t *freshetv1.Table) bool { return t.Name == old.Name })
-		}), told.Tables...)
-		d.adopt(next)
+		next.Tables = told.Tables
+		d.description.Store(next)
 		d.setTrouble(outdated(known, told))
 		return
 	}
@@ -158,44 +135,15 @@ func (d *directory) refresh(ctx context.Context) {
 // outdated says whether the cluster has changed in a way that takes a restart.
 func outdated(joined, told *freshetv1.DescribeResponse) error {
 	sameRelays := slices.EqualFunc(joined.Relays, told.Relays, func(a, b *freshetv1.Node) bool { return proto.Equal(a, b) })
-	if sameRelays && proto.Equal(joined.Bound, told.Bound) && proto.Equal(joined.Target, told.Target) {
+	if sameRelays && proto.Equal(joined.Target, told.Target) {
 		return nil
 	}
-	return fmt.Errorf("relay %s has other relays or staleness limits than when this host joined: restart the host", told.Node)
-}
-
-func (d *directory) adopt(description *freshetv1.DescribeResponse) {
-	description.Hosts = nil
-	tables := make(map[string]row.Table, len(description.Tables))
-	for _, table := range description.Tables {
-		tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
-	}
-	d.cluster.Store(&cluster{description, tables})
+	return fmt.Errorf("relay %s has other relays or another staleness.target than when this host joined: restart the host", told.Node)
 }
 
 // describe returns a copy of the cluster's description. The host must have joined.
 func (d *directory) describe() *freshetv1.DescribeResponse {
-	return proto.CloneOf(d.cluster.Load().description)
-}
-
-// table finds a table by name. Before it says that there is none, it asks a relay.
-func (d *directory) table(ctx context.Context, name string) (row.Table, bool) {
-	if table, ok := d.cluster.Load().tables[name]; ok {
-		return table, true
-	}
-	d.mu.Lock()
-	asked := d.asked
-	d.mu.Unlock()
-	select {
-	case d.wanted <- struct{}{}:
-	default:
-	}
-	select {
-	case <-asked:
-	case <-ctx.Done():
-	}
-	table, ok := d.cluster.Load().tables[name]
-	return table, ok
+	return proto.CloneOf(d.description.Load())
 }
 
 func (d *directory) setTrouble(err error) {

@@ -30,6 +30,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/regional"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -261,8 +262,9 @@ func (h *host) ready() error {
 }
 
 // Describe repeats what a relay said, with this host as the only one.
-func (h *host) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	if h.shard.Load() == nil {
+func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	held := h.shard.Load()
+	if held == nil {
 		return nil, h.refuse(h.directory.waiting())
 	}
 	self := &freshetv1.Host{
@@ -273,6 +275,7 @@ func (h *host) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1
 		self.Ready, self.Reason = false, err.Error()
 	}
 	description := h.directory.describe()
+	config.Overlay(description, held.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
 	description.Node, description.Role, description.Hosts = h.name, freshetv1.Role_ROLE_HOST, []*freshetv1.Host{self}
 	return description, nil
 }

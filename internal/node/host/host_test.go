@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +20,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -154,7 +154,8 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t)
 	options := r.hostOptions(partition.Shard{Index: 1, Count: 2})
-	r.startHost(options)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "items", nil)) // until it is ready, a host cannot say that a table is unknown
 	service := r.dial(options.Listen)
 	lookup := func(table string, ids ...uint64) error {
 		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: table, Ids: ids})
@@ -184,9 +185,7 @@ func TestAHostLearnsOfANewTable(t *testing.T) {
 	r := newRegion(t)
 	options := r.hostOptions(whole)
 	r.startHost(options)
-	text, err := os.ReadFile(r.configPath)
-	r.check(err)
-	r.check(os.WriteFile(r.configPath, append(text, "  - {name: users, format: fp32, dimension: 4}\n"...), 0o600))
+	r.origin.Learn(&catalog.Catalog{Tables: map[string]row.Table{"users": row.NewTable("users", row.FP32, 4)}})
 	service := r.dial(options.Listen)
 	r.await(func() error {
 		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: "users", Ids: []uint64{1}})

@@ -3,8 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,7 +27,7 @@ func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 }
 
 func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
-	held, table, err := h.find(ctx, request.Table)
+	held, table, err := h.find(request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -58,17 +56,23 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 }
 
 // find returns the shard and the named table, or a gRPC error.
-func (h *host) find(ctx context.Context, name string) (*shard, row.Table, error) {
+func (h *host) find(name string) (*shard, row.Table, error) {
 	held := h.shard.Load()
 	if held == nil {
 		return nil, 0, h.refuse(h.directory.waiting())
 	}
-	table, ok := h.directory.table(ctx, name)
-	if !ok {
-		return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration",
-			name, slices.Sorted(maps.Keys(h.directory.cluster.Load().tables)))
+	if table, recorded := held.Replica.Catalog().Table(name); recorded {
+		return held, table, nil
 	}
-	return held, table, nil
+	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
+	if err := held.Ready(); err != nil {
+		return nil, 0, h.refuse(err)
+	}
+	known := held.Replica.Catalog()
+	if table, recorded := known.Table(name); recorded {
+		return held, table, nil
+	}
+	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, known.Names())
 }
 
 // mostRows returns how many of a table's rows one answer may hold.

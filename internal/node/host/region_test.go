@@ -117,6 +117,7 @@ func (r *region) startOrigin(listener *port.Port) {
 		Regions: cluster.RegionNames(), Log: r.log("o1"),
 	})
 	r.Cleanup(r.origin.Close)
+	r.origin.Learn(cluster.Catalog())
 	for _, p := range partition.All(partitions) {
 		r.origin.Hold(clock.Now(), p).SetLeading(true)
 	}

@@ -45,7 +45,7 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 
 // Scan answers with one page of one partition.
 func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	held, table, err := h.find(ctx, request.Table)
+	held, table, err := h.find(request.Table)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -36,15 +35,12 @@ func asStatus(err error) error {
 	return status.Error(code, err.Error())
 }
 
-func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }
-
-// table finds the table that a request names.
-func (o *origin) table(name string) (config.Table, error) {
-	table, err := o.watcher.Current().Table(name)
-	if err != nil {
-		return table, fmt.Errorf("table: %w", err)
+// invalid blames the request, unless the error has a code already.
+func invalid(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
 	}
-	return table, nil
+	return status.Error(codes.InvalidArgument, err.Error())
 }
 
 func (o *origin) checkGroup(number uint32) error {

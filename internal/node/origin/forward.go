@@ -31,7 +31,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	if request.Rows == nil {
 		return nil, invalid(errors.New("rows: it is missing: give a table, and ids with values or deletes"))
 	}
-	whole, err := o.batch(request.Rows)
+	whole, err := o.batch(ctx, request.Rows)
 	if err == nil {
 		err = cmp.Or(whole.CheckSize(), whole.Check())
 	}

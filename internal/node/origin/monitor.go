@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 
@@ -17,13 +18,16 @@ import (
 
 // newMonitor registers the operator's calls and the gauges of health with the port.
 func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
-	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.watcher.Refusal}
+	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.trouble}
 	monitor := status.NewOrigin(node,
 		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
 	return monitor
 }
+
+// trouble returns what an operator should put right, or nil.
+func (o *origin) trouble() error { return errors.Join(o.watcher.Refusal(), o.catalogTrouble()) }
 
 // reportGroups tells the monitor about the groups in which this node has a seat.
 func (o *origin) reportGroups() (groups []*report.Group) {
@@ -47,7 +51,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 	return groups
 }
 
-// siblings holds the monitor's connections to origin nodes, by address.
+// siblings holds connections to origin nodes, by address.
 type siblings struct {
 	dial        func(address string) (*grpc.ClientConn, error)
 	mu          sync.Mutex

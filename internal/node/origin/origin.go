@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -55,6 +56,7 @@ type origin struct {
 	freshetv1.UnimplementedPublishServiceServer
 	freshetv1.UnimplementedMembershipServiceServer
 	freshetv1.UnimplementedTableServiceServer
+	report.UnimplementedCatalogServiceServer
 
 	self        replica.Identity
 	shape       partition.Shape
@@ -125,6 +127,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.metrics = newMetrics(o)
+	watcher.Recorded = o.replica.Catalog
 	return o
 }
 
@@ -156,6 +159,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	freshetv1.RegisterPublishServiceServer(listener.GRPC, o)
 	freshetv1.RegisterMembershipServiceServer(listener.GRPC, o)
 	freshetv1.RegisterTableServiceServer(listener.GRPC, o)
+	report.RegisterCatalogServiceServer(listener.GRPC, o)
 	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
 	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
 	defer others.close()
@@ -171,6 +175,8 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.exchange.Run(life, listener.Feeds) })
 	tasks.Go(func() error { return o.tick(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
+	tasks.Go(func() error { o.pollCatalog(life, others); return nil })
+	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })
 	tasks.Go(func() error { headroom.Gather(life); return nil })
@@ -225,8 +231,11 @@ func (o *origin) ready() error {
 }
 
 // Describe tells clients the shape of the cluster.
-func (o *origin) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+func (o *origin) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := o.watcher.Current().Describe(o.self.Name)
+	if !config.Overlay(description, o.replica.Catalog(), request) {
+		return nil, errNoCatalog
+	}
 	grids := describeGrids(o.grids())
 	for _, table := range description.Tables {
 		table.Grid = grids[table.Name]

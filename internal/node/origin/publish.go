@@ -87,7 +87,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 
 func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- published) error {
 	began := clock.Now()
-	entry, err := o.entry(request)
+	entry, err := o.entry(ctx, request)
 	if err != nil {
 		return invalid(err)
 	}
@@ -123,7 +123,7 @@ func (o *origin) checkEpoch(ctx context.Context, epoch uint64) error {
 	return nil
 }
 
-func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error) {
+func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupRequest) ([]byte, error) {
 	if err := o.checkGroup(request.Group); err != nil {
 		return nil, err
 	}
@@ -132,9 +132,12 @@ func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error)
 	if request.Rows == nil {
 		return ledger.OpenEntry(time.Now(), stamp)
 	}
-	b, err := o.batch(request.Rows)
+	b, err := o.batch(ctx, request.Rows)
 	if err != nil {
 		return nil, err
+	}
+	if err := o.awaitLogged(ctx, int(request.Group), request.Rows.Table); err != nil {
+		return nil, asStatus(err)
 	}
 	entry, err := ledger.PublishEntry(time.Now(), stamp, b, o.shape, int(request.Group))
 	if err != nil {
@@ -143,8 +146,8 @@ func (o *origin) entry(request *freshetv1.PublishToGroupRequest) ([]byte, error)
 	return o.withFlags(entry, request.Rows), nil
 }
 
-func (o *origin) batch(rows *freshetv1.Rows) (batch.Batch, error) {
-	table, err := o.table(rows.GetTable())
+func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, error) {
+	table, err := o.table(ctx, rows.GetTable())
 	if err != nil {
 		return batch.Batch{}, err
 	}

@@ -15,7 +15,7 @@ import (
 
 // Read is part of the PublishService.
 func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*freshetv1.ReadResponse, error) {
-	table, err := o.table(request.Table)
+	table, err := o.table(ctx, request.Table)
 	if err != nil {
 		return nil, invalid(err)
 	}

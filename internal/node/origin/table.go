@@ -21,7 +21,7 @@ const pageBytes, pageRows = 1 << 20, 8 << 10
 
 // List is part of the TableService.
 func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
-	table, err := o.table(request.Table)
+	table, err := o.table(ctx, request.Table)
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -62,7 +62,7 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 
 // Drop is part of the TableService.
 func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*freshetv1.DropResponse, error) {
-	table, err := o.table(request.Table)
+	table, err := o.table(ctx, request.Table)
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return nil, invalid(err)
 	}

@@ -47,6 +47,7 @@ type relay struct {
 	region  config.Region
 	watcher *config.Watcher
 	node    *regional.Node
+	catalog catalogCache
 	monitor *status.Relay
 	plan    atomic.Pointer[route.Plan]
 }
@@ -76,6 +77,9 @@ func Run(ctx context.Context, options Options) error {
 	if r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	r.catalog = catalogCache{node: r.node.Replica, folder: folder, label: watcher.Current().Fingerprint(), log: options.Log}
+	r.catalog.load()
+	watcher.Recorded = r.node.Replica.Catalog
 	options.Log.Info("started", "region", r.region.Name, "address", listener.Address())
 	return errors.Join(r.serve(ctx, listener), r.node.Close())
 }
@@ -83,7 +87,7 @@ func Run(ctx context.Context, options Options) error {
 func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	r.apply(r.watcher.Current())
 	listener.Ready = r.node.Ready
-	r.monitor = status.NewRelay(r.node.Monitor(r.watcher.Refusal), r.watcher.Current().Partitions)
+	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), r.watcher.Current().Partitions)
 	listener.Metrics.MustRegister(r.monitor.Gauge())
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
 
@@ -91,10 +95,16 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return listener.Serve(ctx) })
 	tasks.Go(func() error { return r.node.Run(ctx) })
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
+	tasks.Go(func() error { r.catalog.keepSaved(ctx); return nil })
 	tasks.Go(func() error { r.holdShare(ctx); return nil })
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	return tasks.Wait()
+}
+
+// trouble returns what an operator should put right, or nil.
+func (r *relay) trouble() error {
+	return errors.Join(r.watcher.Refusal(), r.watcher.Current().Disagreement(r.node.Replica.Catalog()))
 }
 
 // holdShare lets the relay spend its part of the links out of its region. Where
@@ -170,6 +180,9 @@ func (r *relay) peers(cluster *config.Config) []link.Remote {
 // Describe tells hosts and clients the shape of the cluster.
 func (r *relay) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := r.watcher.Current().Describe(r.self.Name)
+	if !config.Overlay(description, r.node.Replica.Catalog(), request) {
+		return nil, errNoCatalog
+	}
 	if !request.WithoutHosts {
 		description.Hosts = r.monitor.Hosts()
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -30,11 +31,12 @@ type image struct {
 type summary struct {
 	Version row.Version
 	Writers []writer
+	Catalog *catalog.Catalog
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
-	return &image{ledger: l, incarnation: l.incarnation, summary: summary{l.version, l.writers.list()}, copies: l.copies}
+	return &image{ledger: l, incarnation: l.incarnation, summary: summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog()}, copies: l.copies}
 }
 
 func (m *image) Save(w io.Writer) error {
@@ -74,6 +76,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	}
 	l.version = saved.Version
 	l.writers = newWriters(saved.Writers)
+	l.record(saved.Catalog)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {
 			return fmt.Errorf("partition %d: %w", l.partition(i), err)

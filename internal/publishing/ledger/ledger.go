@@ -10,9 +10,11 @@ import (
 	"encoding/binary"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -35,6 +37,7 @@ type Ledger struct {
 
 	version row.Version
 	writers *writers
+	catalog atomic.Pointer[catalog.Catalog]
 	leading bool
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
@@ -85,6 +88,7 @@ func (l *Ledger) Drop() {
 		l.node.Release(l.partition(i))
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
+	l.catalog.Store(nil)
 	l.incarnation++
 }
 
@@ -107,6 +111,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return uint64(version), err
 	case kindDrop:
 		return l.dropTable(now, body)
+	case kindCatalog:
+		return 0, l.applyCatalog(body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -201,11 +207,11 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 	}
 }
 
-// SetLeading is part of group.Machine.
+// SetLeading is part of group.Machine. A group feeds nobody until it has a catalog, without which no host can use its rows.
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading
 	for _, held := range l.copies {
-		held.SetLeading(leading)
+		held.SetLeading(leading && l.Catalog() != nil)
 	}
 }
 

@@ -122,7 +122,11 @@ func (l *loader) load() error {
 		if !id.Valid() {
 			return fmt.Errorf("%v is not a table", id)
 		}
-		table, count := l.set.Table(id), l.word()
+		count := l.word()
+		if count == 0 {
+			continue // an empty table is not worth keeping, and under older releases any receiver could add them
+		}
+		table := l.set.Table(id)
 		if count == dropMark {
 			table.Dropped = max(table.Dropped, row.Version(l.word()))
 			table.RemoveUpTo(table.Dropped)

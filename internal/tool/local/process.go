@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -48,6 +49,11 @@ func (p *Process) Start() error {
 		_ = command.Wait() // Err reads the outcome from ProcessState
 	}()
 	return nil
+}
+
+// SetFlag gives one of the process's flags another value, from its next start.
+func (p *Process) SetFlag(flag, value string) {
+	p.arguments[slices.Index(p.arguments, flag)+1] = value
 }
 
 // ID returns the system's number for the process, which must be running.

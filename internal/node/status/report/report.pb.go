@@ -25,6 +25,128 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CatalogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogRequest) Reset() {
+	*x = CatalogRequest{}
+	mi := &file_report_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRequest) ProtoMessage() {}
+
+func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
+func (*CatalogRequest) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{0}
+}
+
+type CatalogResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Encoded catalogs: what the node knows to be recorded, and what its file would have recorded.
+	Recorded []byte `protobuf:"bytes,3,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	File     []byte `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	// The tables of which it has rows, and the partitions for which that list is complete.
+	TablesHeld         []uint64 `protobuf:"fixed64,5,rep,packed,name=tables_held,json=tablesHeld,proto3" json:"tables_held,omitempty"`
+	CompletePartitions []uint32 `protobuf:"varint,6,rep,packed,name=complete_partitions,json=completePartitions,proto3" json:"complete_partitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CatalogResponse) Reset() {
+	*x = CatalogResponse{}
+	mi := &file_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogResponse) ProtoMessage() {}
+
+func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
+func (*CatalogResponse) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CatalogResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *CatalogResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CatalogResponse) GetRecorded() []byte {
+	if x != nil {
+		return x.Recorded
+	}
+	return nil
+}
+
+func (x *CatalogResponse) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *CatalogResponse) GetTablesHeld() []uint64 {
+	if x != nil {
+		return x.TablesHeld
+	}
+	return nil
+}
+
+func (x *CatalogResponse) GetCompletePartitions() []uint32 {
+	if x != nil {
+		return x.CompletePartitions
+	}
+	return nil
+}
+
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -33,7 +155,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_report_proto_msgTypes[0]
+	mi := &file_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +167,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[0]
+	mi := &file_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +180,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{0}
+	return file_report_proto_rawDescGZIP(), []int{2}
 }
 
 type AuditResponse struct {
@@ -69,7 +191,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -81,7 +203,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -94,7 +216,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{1}
+	return file_report_proto_rawDescGZIP(), []int{3}
 }
 
 type ReportRequest struct {
@@ -105,7 +227,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +239,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +252,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{2}
+	return file_report_proto_rawDescGZIP(), []int{4}
 }
 
 type ReportResponse struct {
@@ -149,7 +271,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +283,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +296,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{3}
+	return file_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportResponse) GetSender() *Sender {
@@ -234,7 +356,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +368,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +381,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{4}
+	return file_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -333,7 +455,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +467,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +480,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{5}
+	return file_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sender) GetName() string {
@@ -413,7 +535,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +547,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +560,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{6}
+	return file_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetTo() string {
@@ -528,7 +650,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +662,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +675,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -635,7 +757,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +769,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +782,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -713,7 +835,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +847,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +860,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -775,7 +897,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +909,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +922,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -842,7 +964,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +976,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +989,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -923,7 +1045,16 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x0e\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x10\n" +
+	"\x0eCatalogRequest\"\xc1\x01\n" +
+	"\x0fCatalogResponse\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
+	"\brecorded\x18\x03 \x01(\fR\brecorded\x12\x12\n" +
+	"\x04file\x18\x04 \x01(\fR\x04file\x12\x1f\n" +
+	"\vtables_held\x18\x05 \x03(\x06R\n" +
+	"tablesHeld\x12/\n" +
+	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"\x0f\n" +
 	"\rReportRequest\"\xfe\x01\n" +
@@ -1000,7 +1131,9 @@ const file_report_proto_rawDesc = "" +
 	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause2\xaa\x01\n" +
 	"\rReportService\x12M\n" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
-	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponseB9Z7github.com/larkfeed/freshet/internal/node/status/reportb\x06proto3"
+	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponse2b\n" +
+	"\x0eCatalogService\x12P\n" +
+	"\aCatalog\x12!.freshet.report.v1.CatalogRequest\x1a\".freshet.report.v1.CatalogResponseB9Z7github.com/larkfeed/freshet/internal/node/status/reportb\x06proto3"
 
 var (
 	file_report_proto_rawDescOnce sync.Once
@@ -1014,44 +1147,48 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_report_proto_goTypes = []any{
-	(*AuditRequest)(nil),   // 0: freshet.report.v1.AuditRequest
-	(*AuditResponse)(nil),  // 1: freshet.report.v1.AuditResponse
-	(*ReportRequest)(nil),  // 2: freshet.report.v1.ReportRequest
-	(*ReportResponse)(nil), // 3: freshet.report.v1.ReportResponse
-	(*Group)(nil),          // 4: freshet.report.v1.Group
-	(*Sender)(nil),         // 5: freshet.report.v1.Sender
-	(*Link)(nil),           // 6: freshet.report.v1.Link
-	(*Relay)(nil),          // 7: freshet.report.v1.Relay
-	(*HostCounts)(nil),     // 8: freshet.report.v1.HostCounts
-	(*Audits)(nil),         // 9: freshet.report.v1.Audits
-	(*Trouble)(nil),        // 10: freshet.report.v1.Trouble
-	(*Host)(nil),           // 11: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),   // 12: freshet.v1.UnreadyCause
+	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
+	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
+	(*AuditRequest)(nil),    // 2: freshet.report.v1.AuditRequest
+	(*AuditResponse)(nil),   // 3: freshet.report.v1.AuditResponse
+	(*ReportRequest)(nil),   // 4: freshet.report.v1.ReportRequest
+	(*ReportResponse)(nil),  // 5: freshet.report.v1.ReportResponse
+	(*Group)(nil),           // 6: freshet.report.v1.Group
+	(*Sender)(nil),          // 7: freshet.report.v1.Sender
+	(*Link)(nil),            // 8: freshet.report.v1.Link
+	(*Relay)(nil),           // 9: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 10: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 11: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 12: freshet.report.v1.Trouble
+	(*Host)(nil),            // 13: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 14: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	5,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	4,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	7,  // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	7,  // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	6,  // 4: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	5,  // 5: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	9,  // 6: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	8,  // 7: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	10, // 8: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	10, // 9: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	10, // 10: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	9,  // 11: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	12, // 12: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	9,  // 13: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	12, // 14: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	2,  // 15: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	0,  // 16: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	3,  // 17: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	1,  // 18: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
+	7,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	6,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	9,  // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	9,  // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	8,  // 4: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	7,  // 5: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	11, // 6: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	10, // 7: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	12, // 8: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	12, // 9: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	12, // 10: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	11, // 11: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	14, // 12: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	11, // 13: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	14, // 14: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	4,  // 15: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	2,  // 16: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	0,  // 17: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	5,  // 18: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	3,  // 19: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	1,  // 20: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1068,9 +1205,9 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_report_proto_goTypes,
 		DependencyIndexes: file_report_proto_depIdxs,

@@ -46,10 +46,12 @@ PRECISION_FIXED: Precision
 PRECISION_AUTO: Precision
 
 class DescribeRequest(_message.Message):
-    __slots__ = ("without_hosts",)
+    __slots__ = ("without_hosts", "without_tables")
     WITHOUT_HOSTS_FIELD_NUMBER: _ClassVar[int]
+    WITHOUT_TABLES_FIELD_NUMBER: _ClassVar[int]
     without_hosts: bool
-    def __init__(self, without_hosts: bool = ...) -> None: ...
+    without_tables: bool
+    def __init__(self, without_hosts: bool = ..., without_tables: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
     __slots__ = ("node", "role", "site", "cluster", "fingerprint", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// The catalog travels with the rows. A node learns of a table before it applies any of that table's rows,
+// and each frame brings the receiver up to date with all that its sender had learned when the frame's
+// rows were read. So a host that is fresh up to some version knows every table published up to it.
+
+// knownCatalog is all that a node has learned of the origin's catalog.
+type knownCatalog struct {
+	// learning is held through a change, and is taken before any other lock.
+	learning sync.Mutex
+	current  atomic.Pointer[catalog.Catalog]
+}
+
+// Catalog returns what the node knows the origin to have recorded, or nil if it knows nothing yet.
+func (n *Node) Catalog() *catalog.Catalog { return n.catalog.current.Load() }
+
+// Bound returns the staleness bound in force, or zero for none.
+func (n *Node) Bound() time.Duration {
+	if recorded := n.Catalog(); recorded != nil {
+		return recorded.Bound
+	}
+	return n.options.Bound
+}
+
+// Learn adds to what the node knows. The news must have been committed to the origin's log.
+func (n *Node) Learn(news *catalog.Catalog) {
+	n.catalog.learning.Lock()
+	defer n.catalog.learning.Unlock()
+	known := n.Catalog()
+	merged := known.Merge(news)
+	if merged == known {
+		return
+	}
+	n.catalog.current.Store(merged)
+	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound)
+	n.prepareTables()
+	for _, peer := range n.connected() {
+		peer.wake()
+	}
+}
+
+// SetWeights says how much each table's staleness counts. The map must not change afterwards.
+func (n *Node) SetWeights(weights map[row.Table]float64) {
+	n.mu.Lock()
+	n.weights = weights
+	n.mu.Unlock()
+	n.prepareTables()
+}
+
+func (n *Node) prepareTables() {
+	for c := range n.held {
+		c.mu.Lock()
+		if !c.closed {
+			c.prepareTables()
+		}
+		c.mu.Unlock()
+	}
+}
+
+// prepareTables gives the copy every recorded table, with its weight. It needs even those of which
+// it has no rows: a sender compares only its own tables, and a receiver may have rows that were deleted since.
+func (c *Copy) prepareTables() {
+	c.node.mu.Lock()
+	weights := c.node.weights
+	c.node.mu.Unlock()
+	recorded := c.node.Catalog()
+	for _, name := range recorded.Names() {
+		c.partition.Rows.Table(recorded.Tables[name])
+	}
+	for _, table := range c.partition.Rows.Tables() {
+		if weight, given := weights[table.ID()]; given {
+			c.partition.SetWeight(table, weight)
+		}
+	}
+}
+
+// TablesHeld lists the tables of which the node has live rows, and the partitions for which that list
+// is complete: those whose copies have caught up with a confirmed leader since they were loaded.
+func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {
+	listed := map[row.Table]bool{}
+	for c := range n.held {
+		c.mu.RLock()
+		for _, table := range c.partition.Rows.Tables() {
+			if table.Len() > table.Tombstones() && !listed[table.ID()] {
+				tables, listed[table.ID()] = append(tables, table.ID()), true
+			}
+		}
+		if c.asOf() != frontier.Never {
+			complete = append(complete, c.id)
+		}
+		c.mu.RUnlock()
+	}
+	return tables, complete
+}
+
+// catalogToSend returns the catalog if the peer is downstream and has not been sent it yet.
+// Call it after the frame's rows have been read.
+func (p *Peer) catalogToSend() []byte {
+	known := p.node.Catalog()
+	downstream := p.remote.Role > p.node.options.Self.Role || p.remote.Role == Relay && p.node.options.Self.Role == Relay && p.fed.Load()
+	if !downstream || known == p.catalogSent {
+		return nil
+	}
+	p.catalogSent = known
+	return known.Encode()
+}
+
+// receiveCatalog believes only a peer that is upstream. Of two relays, that is one to which the other has subscribed.
+func (p *Peer) receiveCatalog(encoded []byte) error {
+	upstream := p.remote.Role < p.node.options.Self.Role || p.remote.Role == Relay && p.node.options.Self.Role == Relay && p.subscribed.Load()
+	if !upstream || len(encoded) == 0 {
+		return nil
+	}
+	news, err := catalog.Decode(encoded)
+	if err != nil {
+		return fmt.Errorf("malformed frame from %s: %w", p.remote.Name, err)
+	}
+	p.node.Learn(news)
+	return nil
+}

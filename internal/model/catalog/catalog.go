@@ -1,0 +1,121 @@
+// Package catalog holds the parts of a cluster's configuration on which answers
+// depend: each table's shape, the staleness bound, and each region's relays.
+//
+// A node that read these from its own file could serve wrong answers after a slip
+// of the hand. With another dimension, say, it would look for a table's rows under
+// another identity, and report every one as not found. So the files only propose.
+// What most origin nodes' files agree on is recorded in the origin's log (see
+// [Catalog.Amend]), and the record flows down the feeds, ahead of the rows.
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// MaxTables is the most tables that a cluster may ever have had. A catalog of so many still fits in one frame.
+const MaxTables = 10_000
+
+// Catalog is what the origin has recorded. It is never changed once shared.
+// A nil *Catalog is one of which nothing is known yet.
+//
+// A table, once recorded, keeps its shape for good, and the settings are numbered. So
+// catalogs that were learned in any order, or from any number of nodes, merge to the same one.
+type Catalog struct {
+	// Tables has the identity of each name, which includes its shape.
+	Tables map[string]row.Table
+	// Revision rises with each change of the Settings.
+	Revision uint64
+	Settings
+}
+
+// Settings are the parts of a catalog that can be changed.
+type Settings struct {
+	// Bound is how stale a host may be before it refuses. Zero is no limit.
+	Bound time.Duration
+	// Relays lists each region's relays. Their order decides which of them hold a partition.
+	Relays map[string][]Relay
+}
+
+// Relay is one of a region's relays.
+type Relay struct{ Name, Address string }
+
+func (s Settings) equal(other Settings) bool {
+	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal)
+}
+
+// Table returns the table that is recorded under a name.
+func (c *Catalog) Table(name string) (table row.Table, recorded bool) {
+	if c == nil {
+		return 0, false
+	}
+	table, recorded = c.Tables[name]
+	return table, recorded
+}
+
+// Names lists the tables in alphabetical order.
+func (c *Catalog) Names() []string {
+	if c == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(c.Tables))
+}
+
+// Merge returns all that either catalog says. If the other adds nothing, it returns c itself.
+// Where the two give one name different shapes, c prevails.
+func (c *Catalog) Merge(other *Catalog) *Catalog {
+	if c == nil {
+		return other
+	}
+	if other == nil || other == c {
+		return c
+	}
+	merged := &Catalog{Tables: map[string]row.Table{}, Revision: c.Revision, Settings: c.Settings}
+	maps.Copy(merged.Tables, c.Tables)
+	for _, name := range other.Names() {
+		if _, recorded := merged.Tables[name]; !recorded && len(merged.Tables) < MaxTables {
+			merged.Tables[name] = other.Tables[name]
+		}
+	}
+	if other.Revision > c.Revision {
+		merged.Revision, merged.Settings = other.Revision, other.Settings
+	}
+	if merged.Revision == c.Revision && len(merged.Tables) == len(c.Tables) {
+		return c
+	}
+	return merged
+}
+
+// Encode returns the catalog as it is logged, sent and saved. A nil catalog is no bytes.
+func (c *Catalog) Encode() []byte {
+	if c == nil {
+		return nil
+	}
+	encoded, _ := json.Marshal(c) // strings and integers cannot fail
+	return encoded
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte) (*Catalog, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	var c Catalog
+	if err := json.Unmarshal(encoded, &c); err != nil {
+		return nil, fmt.Errorf("malformed catalog: %w", err)
+	}
+	if len(c.Tables) > MaxTables || c.Bound < 0 {
+		return nil, fmt.Errorf("malformed catalog: it has %d tables and a bound of %v", len(c.Tables), c.Bound)
+	}
+	for name, table := range c.Tables {
+		if !table.Valid() || !table.Named(name) {
+			return nil, fmt.Errorf("malformed catalog: %v cannot be table %q", table, name)
+		}
+	}
+	return &c, nil
+}

@@ -1,0 +1,151 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Catalog returns what this file would have the origin record.
+func (c *Config) Catalog() *catalog.Catalog {
+	proposed := &catalog.Catalog{
+		Tables:   map[string]row.Table{},
+		Settings: catalog.Settings{Bound: c.Staleness.Bound, Relays: map[string][]catalog.Relay{}},
+	}
+	for _, table := range c.Tables {
+		proposed.Tables[table.Name] = table.ID()
+	}
+	for _, region := range c.Regions {
+		for _, relay := range region.Relays {
+			proposed.Relays[region.Name] = append(proposed.Relays[region.Name], catalog.Relay(relay))
+		}
+	}
+	return proposed
+}
+
+// RecordedTable returns a table with the shape that the origin recorded, and all else from this
+// file. One that the file leaves out has the default settings.
+func (c *Config) RecordedTable(recorded *catalog.Catalog, name string) (Table, error) {
+	id, known := recorded.Table(name)
+	if !known {
+		return Table{}, unknown(recorded.Names(), "table", name, func(name string) string { return name })
+	}
+	table, err := c.Table(name)
+	if err != nil {
+		table = Table{Name: name, Weight: 1}
+	}
+	table.Format, table.Dimension = id.Format(), id.Dimension()
+	return table, nil
+}
+
+// Disagreement says how this file differs from what the origin recorded, and what to do. It is nil if they agree.
+func (c *Config) Disagreement(recorded *catalog.Catalog) error {
+	if recorded == nil {
+		return nil
+	}
+	var found []error
+	for _, table := range c.Tables {
+		switch id, known := recorded.Table(table.Name); {
+		case !known:
+			found = append(found, fmt.Errorf("its file has table %q, which the origin has not recorded: add it alike to every origin node's file, or remove it", table.Name))
+		case id != table.ID():
+			found = append(found, fmt.Errorf("its file gives table %q %s, but the origin recorded %s, which stays in force: correct the file",
+				table.Name, shapeInWords(table.ID()), shapeInWords(id)))
+		}
+	}
+	for _, name := range recorded.Names() {
+		if _, err := c.Table(name); err != nil {
+			found = append(found, fmt.Errorf("its file lacks table %q, which the origin recorded with %s: add it to the file", name, shapeInWords(recorded.Tables[name])))
+		}
+	}
+	if c.Staleness.Bound != recorded.Bound {
+		found = append(found, fmt.Errorf("its file has staleness.bound %s, but the origin recorded %s, which is in force: make the files alike, and restart the nodes whose file changed",
+			boundInWords(c.Staleness.Bound), boundInWords(recorded.Bound)))
+	}
+	for _, region := range c.Regions {
+		listed, inLog := names(region.Relays, nodeName), names(recorded.Relays[region.Name], func(r catalog.Relay) string { return r.Name })
+		if !slices.Equal(listed, inLog) {
+			found = append(found, fmt.Errorf("its file gives %s the relays %v, but the origin recorded %v, which hosts use: make the files alike, and restart the nodes whose file changed",
+				region.Name, listed, inLog))
+		}
+	}
+	return errors.Join(found...)
+}
+
+func shapeInWords(table row.Table) string {
+	if table.Dense() {
+		return fmt.Sprintf("format %s and dense layers", table.Format())
+	}
+	return fmt.Sprintf("format %s and dimension %d", table.Format(), table.Dimension())
+}
+
+func boundInWords(bound time.Duration) string {
+	if bound == 0 {
+		return "off"
+	}
+	return bound.String()
+}
+
+// asRecorded returns the configuration without the tables that the origin has not recorded in that shape.
+func (c *Config) asRecorded(recorded *catalog.Catalog) *Config {
+	if recorded == nil {
+		return c
+	}
+	kept := *c
+	kept.Tables = slices.DeleteFunc(slices.Clone(c.Tables), func(table Table) bool { return recorded.Tables[table.Name] != table.ID() })
+	return &kept
+}
+
+// Overlay corrects a description by what the origin recorded. It reports false if the
+// request cannot be answered yet, because it asks for tables and there is no catalog.
+func Overlay(description *freshetv1.DescribeResponse, recorded *catalog.Catalog, request *freshetv1.DescribeRequest) bool {
+	if recorded != nil {
+		overlayTables(description, recorded)
+		description.Bound = durationpb.New(recorded.Bound)
+		if relays := recorded.Relays[description.Site]; relays != nil {
+			description.Relays = describeRelays(relays, description.Relays)
+		}
+	}
+	if request.GetWithoutTables() {
+		description.Tables = nil
+	}
+	return recorded != nil || request.GetWithoutTables()
+}
+
+// overlayTables leaves exactly the recorded tables, first those of the description, in their order.
+func overlayTables(description *freshetv1.DescribeResponse, recorded *catalog.Catalog) {
+	described := map[string]bool{}
+	description.Tables = slices.DeleteFunc(description.Tables, func(table *freshetv1.Table) bool {
+		_, described[table.Name] = recorded.Table(table.Name)
+		return !described[table.Name]
+	})
+	for _, name := range recorded.Names() {
+		if !described[name] {
+			description.Tables = append(description.Tables, &freshetv1.Table{Name: name})
+		}
+	}
+	for _, table := range description.Tables {
+		id := recorded.Tables[table.Name]
+		table.Format, table.Dimension = freshetv1.Format(id.Format()), uint32(id.Dimension())
+	}
+}
+
+// describeRelays lists the recorded relays. It prefers the addresses in a relay's own file,
+// which may be ones that work only inside the region.
+func describeRelays(recorded []catalog.Relay, inFile []*freshetv1.Node) []*freshetv1.Node {
+	described := make([]*freshetv1.Node, len(recorded))
+	for i, relay := range recorded {
+		described[i] = &freshetv1.Node{Name: relay.Name, Address: relay.Address}
+		if at := slices.IndexFunc(inFile, func(node *freshetv1.Node) bool { return node.Name == relay.Name }); at >= 0 {
+			described[i] = inFile[at]
+		}
+	}
+	return described
+}

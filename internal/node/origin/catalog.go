@@ -1,0 +1,209 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// How a table gets from the files into the logs:
+//
+//  1. Each origin node polls the others for their files, and for what they know to be recorded.
+//  2. The leader of group 0 proposes what most files agree on. Its log decides.
+//  3. The leader of each other group, once it knows of the decision, logs a copy.
+//  4. Only then does that group take publishes to the table.
+
+const (
+	// A node polls every pollSoon while its file differs from the catalog, and otherwise every pollEvery.
+	pollSoon, pollEvery = 100 * time.Millisecond, time.Second
+	pollPatience        = time.Second
+	// recordPatience is how long a call waits for its table to be recorded.
+	recordPatience = 5 * time.Second
+)
+
+const noCatalog = "this node does not know the cluster's tables yet. They are recorded once every group has a leader, " +
+	"and more than half of the origin nodes are up with the same staleness.bound in their files"
+
+var errNoCatalog = status.Error(codes.Unavailable, noCatalog)
+
+// Catalog is part of the CatalogService.
+func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.CatalogResponse, error) {
+	response := &report.CatalogResponse{
+		Cluster: o.self.Cluster, Node: o.self.Name,
+		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(),
+	}
+	tables, complete := o.replica.TablesHeld()
+	for _, table := range tables {
+		response.TablesHeld = append(response.TablesHeld, uint64(table))
+	}
+	for _, p := range complete {
+		response.CompletePartitions = append(response.CompletePartitions, uint32(p))
+	}
+	return response, nil
+}
+
+// pollCatalog does steps 1 and 2 until ctx ends.
+func (o *origin) pollCatalog(ctx context.Context, others *siblings) {
+	var due time.Duration
+	for now := range clock.Ticks(ctx, pollSoon) {
+		known := o.replica.Catalog()
+		if now < due && known != nil && o.watcher.Current().Disagreement(known) == nil {
+			continue
+		}
+		due = now + pollEvery
+		poll, complete := o.poll(ctx, others)
+		// The first catalog must not contradict rows that are still being loaded, or that only a silent node holds.
+		if known = o.replica.Catalog(); known == nil && len(complete) < o.shape.Partitions {
+			continue
+		}
+		if amended := known.Amend(poll); amended != known {
+			o.proposeCatalog(ctx, 0, amended)
+		}
+	}
+}
+
+// poll asks every origin node, and learns what they know to be recorded.
+// It also returns the partitions all of whose tables are among the poll's Held.
+func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll, complete map[partition.ID]bool) {
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	nodes := o.watcher.Current().Origin.Nodes
+	poll.Nodes, complete = len(nodes), map[partition.ID]bool{}
+	var asking sync.WaitGroup
+	var adding sync.Mutex
+	for _, node := range nodes {
+		asking.Go(func() {
+			answer, file, err := o.askForCatalog(ctx, others, node)
+			if err != nil {
+				return // status reports a node that is down
+			}
+			adding.Lock()
+			defer adding.Unlock()
+			poll.Files = append(poll.Files, file)
+			for _, table := range answer.TablesHeld {
+				poll.Held = append(poll.Held, row.Table(table))
+			}
+			for _, p := range answer.CompletePartitions {
+				complete[partition.ID(p)] = true
+			}
+		})
+	}
+	asking.Wait()
+	return poll, complete
+}
+
+func (o *origin) askForCatalog(ctx context.Context, others *siblings, node config.Node) (answer *report.CatalogResponse, file *catalog.Catalog, err error) {
+	connection, err := others.connect(node)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err = report.NewCatalogServiceClient(connection).Catalog(ctx, &report.CatalogRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	recorded, recordedErr := catalog.Decode(answer.Recorded)
+	file, fileErr := catalog.Decode(answer.File)
+	if err := errors.Join(recordedErr, fileErr); err != nil {
+		return nil, nil, err
+	}
+	if answer.Cluster != o.self.Cluster || answer.Node != node.Name || file == nil {
+		return nil, nil, fmt.Errorf("%s is not %s of this cluster", node.Address, node.Name)
+	}
+	o.replica.Learn(recorded)
+	return answer, file, nil
+}
+
+// copyCatalog does step 3 until ctx ends. It also gives back to group 0 what an override made it lose.
+func (o *origin) copyCatalog(ctx context.Context) {
+	for range clock.Ticks(ctx, pollSoon/2) {
+		known := o.replica.Catalog()
+		var proposing sync.WaitGroup
+		for number, l := range o.ledgers {
+			if logged := l.Catalog(); logged.Merge(known) != logged {
+				proposing.Go(func() { o.proposeCatalog(ctx, number, known) })
+			}
+		}
+		proposing.Wait()
+	}
+}
+
+// proposeCatalog waits for the outcome and ignores it, since its callers look again and retry.
+func (o *origin) proposeCatalog(ctx context.Context, number int, proposed *catalog.Catalog) {
+	if !o.leads(number) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	done := make(chan struct{})
+	if o.propose(ctx, number, ledger.CatalogEntry(proposed), func(uint64, error) { close(done) }) == nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *origin) leads(number int) (leading bool) {
+	o.groups.do(func(node *group.Node, _ time.Duration) { _, leading = node.Terms()[uint32(number)] })
+	return leading
+}
+
+// table finds the table that a request names. It waits a little for one that is in this node's file, and about to be recorded.
+func (o *origin) table(ctx context.Context, name string) (config.Table, error) {
+	for deadline := clock.Now() + recordPatience; ; {
+		file, known := o.watcher.Current(), o.replica.Catalog()
+		table, err := file.RecordedTable(known, name)
+		if err == nil {
+			return table, nil
+		}
+		listed := slices.ContainsFunc(file.Tables, func(table config.Table) bool { return table.Name == name })
+		switch {
+		case known != nil && !listed:
+			return table, invalid(fmt.Errorf("table: %w", err))
+		case clock.Now() < deadline && clock.Sleep(ctx, group.TickEvery):
+		case known == nil:
+			return table, errNoCatalog
+		default:
+			return table, invalid(fmt.Errorf("table: %q is in the file of %s, but is not recorded: add it alike to every origin node's file, and see `freshet status`", name, o.self.Name))
+		}
+	}
+}
+
+// awaitLogged is step 4. It returns once a group that this node leads has a table in its own log.
+func (o *origin) awaitLogged(ctx context.Context, number int, name string) error {
+	for {
+		if _, logged := o.ledgers[number].Catalog().Table(name); logged {
+			return nil
+		}
+		if !o.leads(number) {
+			return group.ErrNotLeader
+		}
+		if !clock.Sleep(ctx, group.TickEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// catalogTrouble returns what an operator should put right, or nil.
+func (o *origin) catalogTrouble() error {
+	known := o.replica.Catalog()
+	if known == nil {
+		return errors.New(noCatalog)
+	}
+	return o.watcher.Current().Disagreement(known)
+}

@@ -1,0 +1,36 @@
+package ledger
+
+import "github.com/larkfeed/freshet/internal/model/catalog"
+
+// kindCatalog is followed by an encoded catalog, which is merged into the group's. It takes no version.
+//
+// Group 0's log decides: if two leaders in turn propose different shapes for one name, the first
+// entry stands. Every other group logs a copy of what group 0 decided, so that whichever
+// node has a group's rows also knows their tables, with or without a member of group 0.
+const kindCatalog = 10
+
+// CatalogEntry returns the entry that adds to a group's catalog.
+func CatalogEntry(proposed *catalog.Catalog) []byte {
+	return append([]byte{kindCatalog}, proposed.Encode()...)
+}
+
+// Catalog returns what the group has recorded, or nil. It may be called at any time.
+func (l *Ledger) Catalog() *catalog.Catalog { return l.catalog.Load() }
+
+func (l *Ledger) applyCatalog(body []byte) error {
+	proposed, err := catalog.Decode(body)
+	if err != nil {
+		return errMalformed
+	}
+	l.record(proposed)
+	if l.leading {
+		l.SetLeading(true) // it may have been waiting for its first catalog
+	}
+	return nil
+}
+
+func (l *Ledger) record(news *catalog.Catalog) {
+	merged := l.Catalog().Merge(news)
+	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
+	l.catalog.Store(merged)
+}
