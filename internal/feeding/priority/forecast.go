@@ -30,7 +30,9 @@ const (
 	recallPause = ticksInTarget / 100
 )
 
-func newForecast(writes *meter) forecast { return forecast{writes: writes, updated: longAgo} }
+func newForecast(planner *Planner) forecast {
+	return forecast{writes: &planner.writes, History: History{planner: planner}, updated: longAgo}
+}
 
 // read takes in lookups of a row. row is nil unless it is waiting.
 func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
@@ -45,7 +47,9 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 
 // recall takes in a row's lookups over a span before now. They say nothing of its cohort.
 func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span tick) {
-	f.reads.recall(f.hear(now), ref, count, span)
+	listened := f.hear(now)
+	f.reads.recall(listened, ref, count, span)
+	f.addToTotal(listened, ref.Table, float64(count/span.targets())*f.totalSpan(listened))
 	f.recallEnds = now + recallPause
 	if row != nil {
 		row.reads = f.reads.get(ref)

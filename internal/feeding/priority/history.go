@@ -9,6 +9,7 @@ type History struct {
 	reads   meter // on the clock of listened
 	// lastRead is when a report last came, and deaf the time before that without any.
 	lastRead, deaf tick
+	totals         []total // by table, on the clock of listened
 }
 
 // After so long without a report, the receiver is cut off or not serving.
@@ -48,7 +49,11 @@ func (h *History) hear(now tick) tick {
 	return h.listened(now)
 }
 
-func (h *History) add(now tick, ref Ref, count float32) { h.reads.add(h.hear(now), ref, count) }
+func (h *History) add(now tick, ref Ref, count float32) {
+	listened := h.hear(now)
+	h.reads.add(listened, ref, count)
+	h.addToTotal(listened, ref.Table, float64(count))
+}
 
 // Listener is a [Queue] whose order depends on what the receiver reads.
 type Listener interface {
@@ -56,4 +61,6 @@ type Listener interface {
 	Heard() bool
 	// Recall is like Read, for the lookups of the last span targets. Rows left out had none.
 	Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32)
+	// Shares is [History.Shares] for the receiver.
+	Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool)
 }

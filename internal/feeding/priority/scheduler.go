@@ -62,7 +62,7 @@ func newScheduler(planner *Planner) *scheduler {
 		lastPop:   longAgo,
 		deadlines: newDeadlines(planner.tick(planner.bound)),
 		turns:     newWheel(2*recheckWithin, shelfCount),
-		forecast:  newForecast(&planner.writes),
+		forecast:  newForecast(planner),
 	}
 	q.shelves = shelves{lists: &q.turns.lists, first: q.turns.spare()}
 	return q
@@ -126,6 +126,10 @@ func (q *scheduler) Hurry(now time.Duration) {
 }
 
 func (q *scheduler) Heard() bool { return q.forecast.heard() }
+
+func (q *scheduler) Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool) {
+	return q.forecast.Shares(now, ref)
+}
 
 func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {
 	row := q.listen(now, ticket)

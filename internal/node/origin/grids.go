@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"slices"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -12,7 +14,7 @@ func (o *origin) grids() map[string]grid.Grid {
 	tables := o.watcher.Current().Tables
 	grids := make(map[string]grid.Grid, len(tables))
 	for _, table := range tables {
-		grids[table.Name] = grid.Grid{Step: table.Precision.Step}
+		grids[table.Name] = o.steering.record(table).Grid
 	}
 	return grids
 }
@@ -25,15 +27,19 @@ func describeGrids(grids map[string]grid.Grid) map[string]*freshetv1.Grid {
 	return described
 }
 
-// withFlags marks the entry of a publish to a table whose precision is not exact.
+// withFlags marks the entry of a publish to a table whose precision is not exact. Where any table's
+// is auto, it marks every bulk publish too, since all tables count as load on the links.
 func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
-	table, err := o.watcher.Current().Table(rows.Table)
-	if err != nil || table.Precision.Exact() {
-		return entry
+	cluster := o.watcher.Current()
+	var flags ledger.Flags
+	if table, err := cluster.Table(rows.Table); err == nil && !table.Precision.Exact() {
+		flags |= ledger.SkipUnchanged
 	}
-	flags := ledger.SkipUnchanged
-	if rows.Bulk {
+	if rows.Bulk && slices.ContainsFunc(cluster.Tables, isSteered) {
 		flags |= ledger.Bulk
+	}
+	if flags == 0 {
+		return entry
 	}
 	return ledger.WithFlags(entry, flags)
 }

@@ -68,9 +68,10 @@ type origin struct {
 	ledgers     []*ledger.Ledger
 	groups      groups
 	// leaders passes on the calls of clients that do not find leaders themselves.
-	leaders *leader.Finder
-	intake  *intake
-	metrics *metrics
+	leaders  *leader.Finder
+	intake   *intake
+	steering *steering
+	metrics  *metrics
 }
 
 // Run runs an origin node until ctx ends, and returns nil after a clean stop.
@@ -126,6 +127,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	}
 	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
+	o.steering = newSteering(o)
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
 	return o
@@ -135,6 +137,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 	machines := make([]group.Machine, o.shape.Groups)
 	for number := range machines {
 		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
+		o.ledgers[number].SetSampler(o.steering.sampler)
 		machines[number] = o.ledgers[number]
 	}
 	o.groups.Transport = transport.New(transport.Options{
@@ -177,6 +180,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
+	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })
 	tasks.Go(func() error { headroom.Gather(life); return nil })
@@ -212,6 +216,7 @@ func (o *origin) apply(cluster *config.Config) {
 	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
 	o.replica.SetSenders(cluster.Senders())
 	o.replica.SetWeights(cluster.Weights())
+	o.steering.sampler.SetEnabled(slices.ContainsFunc(cluster.Tables, isSteered))
 	var names []string
 	addresses := map[string]string{}
 	for _, node := range cluster.Origin.Nodes {

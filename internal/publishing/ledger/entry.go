@@ -18,6 +18,7 @@ import (
 //
 //	publish: | head | writer | 8 bytes for each key, writes first | 4 for each importance | values |
 //	flagged publish: as a publish, and then | 1 byte: Flags |
+//	grids:   | JSON |
 //	open:    | head | writer |
 //	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
 //	begin digest: | 8 bytes: round | 1: bits in a range of keys |
@@ -32,7 +33,10 @@ const (
 	kindDrop
 )
 
-const kindFlaggedPublish = 25
+const (
+	kindFlaggedPublish = 25
+	kindGrids          = 26
+)
 
 // MaxWriterBytes is the longest name of a writer.
 const MaxWriterBytes = 128

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/precision"
 )
 
 // image is a run of sections: the summary as JSON, and then each copy.
@@ -32,11 +33,13 @@ type summary struct {
 	Version row.Version
 	Writers []writer
 	Catalog *catalog.Catalog
+	Grids   []precision.Record `json:",omitempty"`
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
-	return &image{ledger: l, incarnation: l.incarnation, summary: summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog()}, copies: l.copies}
+	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), Grids: l.Grids()}
+	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies}
 }
 
 func (m *image) Save(w io.Writer) error {
@@ -75,6 +78,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.version = saved.Version
+	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.record(saved.Catalog)
 	for i, held := range l.copies {

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/precision"
 )
 
 const (
@@ -46,6 +47,9 @@ type Ledger struct {
 	writes [][]replica.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
+	// grids is used in group 0 only.
+	grids   atomic.Pointer[[]precision.Record]
+	sampler *precision.Sampler
 	digesting
 
 	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
@@ -58,7 +62,7 @@ type Ledger struct {
 
 // New returns the ledger of a group, which holds nothing until it is reset or loaded.
 func New(node *replica.Node, shape partition.Shape, group int) *Ledger {
-	return &Ledger{node: node, shape: shape, group: group}
+	return &Ledger{node: node, shape: shape, group: group, sampler: precision.NewSampler(0)}
 }
 
 func (l *Ledger) partition(i int) partition.ID { return partition.ID(l.group + i*l.shape.Groups) }
@@ -89,6 +93,8 @@ func (l *Ledger) Drop() {
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
+	l.grids.Store(nil)
+	l.sampler.SetCurrent(l.group, false)
 	l.incarnation++
 }
 
@@ -109,6 +115,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		}
 		version, err := l.publish(now, kindPublish, p)
 		return uint64(version), err
+	case kindGrids:
+		return 0, l.applyGrids(body)
 	case kindDrop:
 		return l.dropTable(now, body)
 	case kindCatalog:
@@ -152,6 +160,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	}
 	if version == next {
 		l.version = next
+		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])
 		}
@@ -202,6 +211,7 @@ func (l *Ledger) clearWrites() {
 // Confirm is part of group.Machine.
 func (l *Ledger) Confirm(asOf time.Duration) {
 	l.exact = true
+	l.sampler.SetCurrent(l.group, true)
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)
 	}

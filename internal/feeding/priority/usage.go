@@ -1,0 +1,60 @@
+package priority
+
+import (
+	"math"
+	"time"
+)
+
+// WriteRate returns how many times a second a row has been rewritten lately.
+// Under a policy that does not count writes, the first call starts the count.
+func (p *Planner) WriteRate(now time.Duration, ref Ref) float64 {
+	p.counting = true
+	return float64(p.writes.rate(p.tick(now), p.writes.get(ref))) / p.target.Seconds()
+}
+
+// Shares returns the shares of the receiver's lookups that go to a row and to its table.
+// It reports false if there have been none.
+func (h *History) Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool) {
+	var all, table float64
+	listened := h.listened(max(h.planner.tick(now), h.lastRead))
+	for number, total := range h.totals {
+		rate := total.at(listened) / h.totalSpan(listened)
+		all += rate
+		if uint32(number) == ref.Table {
+			table = rate
+		}
+	}
+	if all == 0 {
+		return 0, 0, false
+	}
+	return min(float64(h.Rate(now, ref)), table) / all, table / all, true
+}
+
+// totalMemory is how many targets it takes for a table's lookups to fade.
+const totalMemory = 0.5
+
+// total is a fading count of a table's lookups.
+type total struct {
+	count float64
+	asOf  tick
+}
+
+func (t total) at(now tick) float64 {
+	return t.count * math.Exp(-float64((now-t.asOf).targets())/totalMemory)
+}
+
+// totalSpan returns how many targets' worth of lookups a total holds.
+func (h *History) totalSpan(listened tick) float64 {
+	return totalMemory * -math.Expm1(-float64(h.reads.history(listened))/totalMemory)
+}
+
+func (h *History) addToTotal(listened tick, table uint32, count float64) {
+	for int(table) >= len(h.totals) {
+		h.totals = append(h.totals, total{asOf: listened})
+	}
+	t := &h.totals[table]
+	if listened != t.asOf {
+		*t = total{count: t.at(listened), asOf: listened}
+	}
+	t.count += count
+}

@@ -1,0 +1,184 @@
+package origin
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/precision"
+)
+
+// steering runs `precision: auto`. Every node measures, so that any can take over. Only the leader of group 0 decides.
+type steering struct {
+	origin  *origin
+	sampler *precision.Sampler
+	// roundings is replaced at the end of each period.
+	roundings atomic.Pointer[[]tableRounding]
+
+	// The rest belongs to run.
+	controller *precision.Controller
+	surveys    map[row.Table]*precision.Survey
+	// capacity, in bits a second, is worked out anew when the configuration is another than capacityOf.
+	capacity   float64
+	capacityOf *config.Config
+}
+
+// tableRounding is how a table is rounded, as one node sees it.
+type tableRounding struct {
+	Table config.Table
+	// Grid is the one in force. Only the leader of group 0 is sure to know the latest.
+	Grid grid.Grid
+	// RMS is the root mean square of the stored weights, or zero if the node holds none.
+	RMS float64
+	// Error is the mean square that rounding has added to the stored weights, as a share
+	// of their own. It counts rows that still lie on an older grid.
+	Error float64
+}
+
+func newSteering(o *origin) *steering {
+	s := &steering{origin: o, sampler: precision.NewSampler(rand.Uint64()), surveys: map[row.Table]*precision.Survey{}}
+	s.roundings.Store(new([]tableRounding))
+	return s
+}
+
+// tableRoundings describes every table, in the order of the configuration, as of the last period.
+func (s *steering) tableRoundings() []tableRounding { return *s.roundings.Load() }
+
+// isSteered reports whether the controller chooses a table's grid.
+func isSteered(table config.Table) bool { return table.Precision.Auto && !table.ID().Dense() }
+
+// record returns a table's record, with the grid that is in force. The configuration
+// overrules the log at once, so that an operator never waits for a decision.
+func (s *steering) record(table config.Table) precision.Record {
+	record := precision.Record{Table: table.ID()}
+	records := s.origin.ledgers[0].Grids()
+	if i := slices.IndexFunc(records, func(r precision.Record) bool { return r.Table == record.Table }); i >= 0 {
+		record = records[i]
+	}
+	switch {
+	case !isSteered(table):
+		return record.With(grid.Grid{Step: table.Precision.Step})
+	case table.MaxStep > 0 && record.Grid.Step > table.MaxStep:
+		return record.With(grid.Grid{Step: table.MaxStep})
+	default:
+		return record
+	}
+}
+
+func (s *steering) run(ctx context.Context) {
+	s.controller = precision.NewController(s.origin.shape, s.origin.watcher.Current().Staleness.Target)
+	began := clock.Now()
+	for now := range clock.Ticks(ctx, s.controller.PeriodLength()) {
+		period := s.sampler.Take()
+		cluster := s.origin.watcher.Current()
+		tables := s.survey(cluster)
+		s.controller.Observe(now-began, period, tables)
+		began = now
+		s.decide(ctx, cluster, tables)
+	}
+}
+
+// survey looks at some stored rows of each table, and describes the tables to the controller.
+func (s *steering) survey(cluster *config.Config) (tables []precision.Table) {
+	var roundings []tableRounding
+	for _, table := range cluster.Tables {
+		if s.surveys[table.ID()] == nil {
+			s.surveys[table.ID()] = &precision.Survey{}
+		}
+		survey, record := s.surveys[table.ID()], s.record(table)
+		s.addRandomRows(survey, table.ID())
+		roundings = append(roundings, tableRounding{Table: table, Grid: record.Grid, RMS: survey.RMS(), Error: survey.RoundingError(record.Coarsest)})
+		tables = append(tables, precision.Table{Record: record, Auto: isSteered(table), MaxStep: table.MaxStep, Weight: table.Weight, RMS: survey.RMS()})
+	}
+	s.roundings.Store(&roundings)
+	return tables
+}
+
+// addRandomRows takes a run of rows from one partition after another. Keys are scrambled, so neighbours are unrelated.
+func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
+	const run = 32
+	shape, wanted := s.origin.shape, precision.SurveyRows
+	for _, number := range rand.Perm(shape.Partitions) {
+		p, left := partition.ID(number), run
+		add := func(r row.Row) {
+			left--
+			if !r.Deleted() {
+				survey.Add(table, r.Value)
+				wanted--
+			}
+		}
+		s.origin.ledgers[p.Group(shape.Groups)].View().Use(p, func(held *replica.Copy) {
+			held.List(table, row.Key(rand.Uint64()), left, add)
+			held.List(table, 0, left, add) // in case the run reached the last key
+		})
+		if wanted <= 0 {
+			return
+		}
+	}
+	if wanted == precision.SurveyRows {
+		*survey = precision.Survey{} // the table is empty
+	}
+}
+
+// decide does nothing unless this node leads group 0. A decision that is lost with the leadership is made again by the next leader.
+func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []precision.Table) {
+	o := s.origin
+	isRounded := func(table config.Table) bool { return !table.Precision.Exact() }
+	if len(o.ledgers[0].Grids()) == 0 && !slices.ContainsFunc(cluster.Tables, isRounded) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.controller.PeriodLength())
+	defer cancel()
+	// A new leader may only now have applied its predecessor's last decision.
+	if o.groups.barrier(ctx, 0) != nil {
+		return
+	}
+	for i, table := range cluster.Tables {
+		tables[i].Record = s.record(table)
+	}
+	decision := s.controller.Decide(s.settings(cluster), tables)
+	// The records of tables that this node's file lacks are kept.
+	records := slices.DeleteFunc(slices.Clone(o.ledgers[0].Grids()), func(record precision.Record) bool {
+		return slices.ContainsFunc(tables, func(table precision.Table) bool { return table.Table == record.Table })
+	})
+	for i, table := range tables {
+		if record := table.With(decision.Grids[i]); record.Coarsest > 0 {
+			records = append(records, record)
+		}
+		if chosen := decision.Grids[i]; chosen != table.Grid {
+			o.log.Info("auto chose a grid", "table", cluster.Tables[i].Name, "step", chosen.Step, "finer_share", chosen.FinerShare,
+				"expected_load", decision.Expected.Load, "expected_rounding", decision.Expected.Rounding, "expected_waiting", decision.Expected.Waiting)
+		}
+	}
+	if !slices.Equal(records, o.ledgers[0].Grids()) {
+		s.propose(records)
+	}
+}
+
+func (s *steering) settings(cluster *config.Config) precision.Settings {
+	if s.capacityOf != cluster {
+		s.capacity, s.capacityOf = route.NewPlan(cluster.Topology()).Capacity(), cluster
+	}
+	return precision.Settings{BitsPerSecond: s.capacity, WaitingWeight: cluster.Feeds.WaitingWeight, Raw: !cluster.Feeds.Delta}
+}
+
+func (s *steering) propose(records []precision.Record) {
+	entry, err := ledger.GridsEntry(records)
+	if err == nil {
+		s.origin.groups.do(func(node *group.Node, now time.Duration) { err = node.Propose(now, 0, entry, nil) })
+	}
+	if err != nil {
+		s.origin.log.Info("the grids were not recorded, and will be chosen again", "error", err)
+	}
+}

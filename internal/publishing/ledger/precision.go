@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/precision"
+)
+
+// GridsEntry returns the entry that replaces the records of the tables' grids. It belongs in group 0, and takes no version.
+func GridsEntry(records []precision.Record) ([]byte, error) {
+	text, err := json.Marshal(records)
+	return append([]byte{kindGrids}, text...), err
+}
+
+func (l *Ledger) applyGrids(body []byte) error {
+	var records []precision.Record
+	if json.Unmarshal(body, &records) != nil {
+		return errMalformed
+	}
+	l.grids.Store(&records)
+	return nil
+}
+
+// Grids returns the records in the last entry of GridsEntry that was applied. It may be
+// called at any time, and the caller must not change them.
+func (l *Ledger) Grids() []precision.Record {
+	if records := l.grids.Load(); records != nil {
+		return *records
+	}
+	return nil
+}
+
+// SetSampler has the ledger show its publishes to a sampler. Call it before the ledger is used.
+func (l *Ledger) SetSampler(sampler *precision.Sampler) { l.sampler = sampler }
+
+// sample must come before the publish is committed, while the rows have their old values.
+func (l *Ledger) sample(now time.Duration, p publish) {
+	if p.bulk {
+		return
+	}
+	size := precision.Publish{
+		Group: l.group, Leading: l.leading,
+		Table: p.Table, Writes: int(p.Writes), Deletes: int(p.Deletes), Bytes: len(p.values),
+	}
+	width := p.Table.Width()
+	for _, n := range l.sampler.Count(size) {
+		sample := precision.Sample{Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), New: slices.Clone(p.values[n*width : (n+1)*width])}
+		i, _ := l.copyOf(partition.Of(sample.Key, l.shape.Partitions)) // sortWrites has checked the key
+		sample.Old, sample.Usage = l.copies[i].Usage(now, p.Table, sample.Key)
+		l.sampler.Add(p.Table, sample)
+	}
+}

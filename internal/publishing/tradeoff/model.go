@@ -1,0 +1,121 @@
+package tradeoff
+
+import (
+	"math"
+
+	"github.com/larkfeed/freshet/internal/model/grid"
+)
+
+// Model predicts for one set of measurements. It is not safe for concurrent use.
+type Model struct {
+	link   Link
+	tables []Table
+	// curves are worked out when first needed, by table and step.
+	curves []map[float64]*curve
+	// errorPerSecondOfWait is the error if every write waited for one second.
+	errorPerSecondOfWait float64
+}
+
+// New returns the model of some tables on a link, whose BytesPerSecond must be above zero.
+func New(link Link, tables []Table) *Model {
+	m := &Model{link: link, tables: tables}
+	for _, table := range tables {
+		m.curves = append(m.curves, map[float64]*curve{})
+		for _, class := range table.Writes {
+			m.errorPerSecondOfWait += table.errorPerSecondOfWait(class)
+		}
+	}
+	return m
+}
+
+// Predict takes a grid for each table.
+func (m *Model) Predict(grids []grid.Grid) Outcome {
+	total := m.total(grids)
+	_, waiting, excess := total.fit(1)
+	return Outcome{
+		Load: total.load[0], Rounding: total.rounding, Waiting: waiting + m.errorOfBursts(total.load[0]),
+		MissesTarget: excess > 0, Cost: m.cost(total),
+	}
+}
+
+func (m *Model) total(grids []grid.Grid) *curve {
+	total := &curve{}
+	for table, g := range grids {
+		total.add(m.curve(table, g.Step), 1-g.FinerShare)
+		if g.FinerShare > 0 {
+			total.add(m.curve(table, g.Step/2), g.FinerShare)
+		}
+	}
+	return total
+}
+
+func (m *Model) curve(table int, step float64) *curve {
+	if m.curves[table][step] == nil {
+		m.curves[table][step] = newCurve(m.link, m.tables[table], step)
+	}
+	return m.curves[table][step]
+}
+
+// The room on a link is never known exactly: the measurements are samples, leaders' shares are
+// uneven, training varies, and every failover leaves a backlog. So the cost is a mean over rooms
+// whose logarithm has a Laplace distribution of this scale. That is where slack comes from. Where
+// rounding is cheap, even a small chance of waiting outweighs it. Where it is dear, rows wait anyway.
+const doubt = 0.05
+
+type room struct{ share, chance float64 }
+
+var rooms = func() (rooms []room) {
+	const stride, reach = 0.25, 5 // in units of doubt
+	var sum float64
+	for x := -float64(reach); x <= reach; x += stride {
+		rooms = append(rooms, room{share: math.Exp(doubt * x), chance: math.Exp(-math.Abs(x))})
+		sum += math.Exp(-math.Abs(x))
+	}
+	for i := range rooms {
+		rooms[i].chance /= sum
+	}
+	return rooms
+}()
+
+func (m *Model) cost(total *curve) float64 {
+	cost := total.rounding + m.link.WaitingWeight*m.errorOfBursts(total.load[0])
+	for _, room := range rooms {
+		// Load that no wait can fit ends in hosts that refuse, and a row that is refused is all error.
+		_, waiting, excess := total.fit(room.share)
+		cost += room.chance * (m.link.WaitingWeight*waiting + excess)
+	}
+	return cost
+}
+
+// errorOfBursts is what uneven arrivals add. A trainer that publishes once
+// a minute makes rows wait even on a link that is idle for half of the time.
+func (m *Model) errorOfBursts(load float64) float64 {
+	var seconds, amount float64
+	for _, arrival := range m.link.Arrivals {
+		seconds += arrival.Length.Seconds()
+		amount += arrival.Amount
+	}
+	if amount == 0 || load == 0 {
+		return 0
+	}
+	// Work and backlog are in seconds of the link. What is over a load of 1 is the curve's to account for.
+	work := min(load, 1) * seconds
+	var backlog, waited float64
+	for _, arrival := range m.link.Arrivals {
+		length := arrival.Length.Seconds()
+		before, growth := backlog, work*arrival.Amount/amount-length
+		backlog = max(0, before+growth)
+		if backlog == 0 && before > 0 {
+			length *= before / -growth // it ran out part way
+		}
+		// Up to one stretch of backlog may be only the way in which publishes fell between measurements.
+		unsure := m.link.Target.Seconds() / ArrivalsPerTarget
+		waited += length * (max(0, before-unsure) + max(0, backlog-unsure)) / 2
+	}
+	// A feed sends the rows that matter first, so they wait less than the mean.
+	const servedFirst = 0.5
+	return servedFirst * m.errorPerSecondOfWait * waited / work
+}
+
+// ArrivalsPerTarget is how finely arrivals are to be measured.
+const ArrivalsPerTarget = 60
