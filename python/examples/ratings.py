@@ -14,6 +14,15 @@ class Ratings:
     items: torch.Tensor
     liked: torch.Tensor
 
+    def ids(self) -> dict[str, torch.Tensor]:
+        """Returns each rating's row in each table. That of "previous" is the user's last item plus one, or zero."""
+        last: dict[int, int] = {}
+        previous = []
+        for user, item in zip(self.users.tolist(), self.items.tolist(), strict=True):
+            previous.append(last.get(user, 0))
+            last[user] = item + 1
+        return {"users": self.users, "items": self.items, "previous": torch.tensor(previous)}
+
 
 def read(path: Path) -> Ratings:
     """Reads lines of user::item::rating::seconds, as MovieTweetings and MovieLens have them.

@@ -1,7 +1,7 @@
 """Trains a small recommender online, publishes it through a tight budget, and scores with the rows that are served.
 
-Each batch is scored before it is learned from: by the live model, by two real clusters on this machine that differ
-only in which rows they send first, and by full snapshots, which are reckoned and not sent.
+Each batch is scored before it is learned from: by the live model, by real clusters on this machine that differ in
+how they round or order rows, and by full snapshots, which are reckoned and not sent.
 """
 
 import argparse
@@ -11,41 +11,46 @@ import copy
 import itertools
 import time
 import warnings
+from dataclasses import dataclass
 from pathlib import Path
 
 import ratings
 import torch
 from matplotlib.figure import Figure
+from models import DIMENSION, MODELS, Recommender
 from torch import nn
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 
 import freshet.torch
 from freshet.local import Cluster
 
-DIMENSION = 32
 BATCH = 100
-TABLES: list[dict[str, object]] = [
-    {"name": "users", "format": "fp16", "dimension": DIMENSION},
-    {"name": "items", "format": "fp16", "dimension": DIMENSION},
-    {"name": "head", "format": "fp32", "dense": True},
-]
-POLICIES = {"Freshet": "priority", "oldest first": "oldest-first"}
+#: Seconds between two publishes of the changed rows.
+PUBLISH_EVERY = 0.1
+#: The dense weights are published each second, or as much less often as keeps them to this share of the link.
+DENSE_SHARE = 0.05
 
 
-class Recommender(nn.Module):
-    """A row's first weight is a bias, and the rest are tastes."""
+@dataclass(frozen=True)
+class Setup:
+    """One way to serve the model."""
 
-    def __init__(self, users: nn.Module, items: nn.Module) -> None:
-        super().__init__()
-        self.users, self.items, self.head = users, items, nn.Linear(3, 1)
-        nn.init.ones_(self.head.weight)
-        nn.init.zeros_(self.head.bias)
+    label: str
+    format: str = "fp16"
+    precision: str = "exact"
+    policy: str = "priority"
+    #: In place of --kbps.
+    budget: str | None = None
 
-    def forward(self, users: torch.Tensor, items: torch.Tensor) -> torch.Tensor:
-        user, item = self.users(users), self.items(items)
-        features = [user[:, 0], item[:, 0], (user[:, 1:] * item[:, 1:]).sum(dim=1)]
-        logits: torch.Tensor = self.head(torch.stack(features, dim=1))
-        return logits[:, 0]
+
+SETUPS = {
+    "exact": Setup("Freshet"),
+    "oldest-first": Setup("oldest first", policy="oldest-first"),
+    "auto": Setup("auto", precision="auto"),
+    "bf16": Setup("bf16", format="bf16"),
+    "int8": Setup("int8", format="int8"),
+    "unlimited": Setup("no budget", budget="10Gbps"),
+}
 
 
 class Snapshots:
@@ -61,15 +66,26 @@ class Snapshots:
             self._arrival = now + rows * DIMENSION * 16 / self._rate
 
 
+def start_cluster(setup: Setup, live: Recommender, kbps: int, target: int) -> Cluster:
+    shape = {"format": setup.format, "dimension": DIMENSION, "precision": setup.precision}
+    tables = [{"name": name, **shape} for name in live.TABLES] + [{"name": "head", "format": "fp32", "dense": True}]
+    settings = {"feeds": {"policy": setup.policy}, "staleness": {"target": f"{target}s", "bound": "off"}}
+    return Cluster(tables, settings=settings, budget=setup.budget or f"{kbps}kbps")
+
+
 def serve(
-    stack: contextlib.ExitStack, cluster: Cluster, live: Recommender, optimizer: torch.optim.Optimizer
+    stack: contextlib.ExitStack, cluster: Cluster, live: Recommender, optimizer: torch.optim.Optimizer, kbps: int
 ) -> tuple[freshet.Reader, Recommender]:
     """All that a trainer and a ranker need of Freshet. Untrained rows are near zero, so they are not published."""
     publisher = stack.enter_context(freshet.Publisher(cluster.origin_addresses, "trainer"))
-    modules = {"users": live.users, "items": live.items, "head": live.head}
-    stack.enter_context(freshet.torch.attach(publisher, optimizer, modules, every=0.1, dense_every=1, initial=False))
+    modules = {**dict(zip(live.TABLES, live.tables, strict=True)), "head": live.head}
+    dense_bits = 32 * sum(weights.numel() for weights in live.head.parameters())
+    dense_every = max(1, dense_bits / (DENSE_SHARE * kbps * 1000))
+    stack.enter_context(
+        freshet.torch.attach(publisher, optimizer, modules, every=PUBLISH_EVERY, dense_every=dense_every, initial=False)
+    )
     reader = stack.enter_context(freshet.Reader(cluster.relay_addresses))
-    return reader, Recommender(freshet.torch.Embedding(reader, "users"), freshet.torch.Embedding(reader, "items"))
+    return reader, type(live)({name: freshet.torch.Embedding(reader, name) for name in live.TABLES})
 
 
 def keep_pace(due: float) -> float:
@@ -78,27 +94,30 @@ def keep_pace(due: float) -> float:
     return time.monotonic() - due
 
 
-def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> dict[str, torch.Tensor]:
+def untrained(model: type[Recommender], ids: dict[str, torch.Tensor]) -> Recommender:
+    tables = {name: nn.Embedding(int(ids[name].max()) + 1, DIMENSION, sparse=True) for name in model.TABLES}
+    for table in tables.values():
+        nn.init.normal_(table.weight, std=model.INITIAL_SIZE)
+    return model(tables)
+
+
+def replay(
+    stream: ratings.Ratings, model: type[Recommender], setups: list[Setup], kbps: int, seconds: float, target: int
+) -> dict[str, torch.Tensor]:
     """Returns each scorer's log loss for each batch."""
-    tables = [nn.Embedding(int(ids.max()) + 1, DIMENSION, sparse=True) for ids in (stream.users, stream.items)]
-    for table in tables:
-        nn.init.normal_(table.weight, std=0.01)
-    live = Recommender(*tables)
-    optimizer = torch.optim.Adagrad(live.parameters(), lr=0.3, initial_accumulator_value=1)
+    all_ids = stream.ids()
+    live = untrained(model, all_ids)
+    optimizer = live.optimizer()
     snapshots, trained = Snapshots(live, kbps * 1000), set[tuple[str, int]]()
-    batches = list(
-        zip(*(torch.split(column, BATCH) for column in (stream.users, stream.items, stream.liked)), strict=True)
-    )
     losses = collections.defaultdict(list)
     with contextlib.ExitStack() as stack:
-        regions = {}
-        for name, policy in POLICIES.items():
-            settings = {"feeds": {"policy": policy}, "staleness": {"target": f"{target}s", "bound": "off"}}
-            cluster = stack.enter_context(Cluster(TABLES, settings=settings, budget=f"{kbps}kbps"))
-            regions[name] = serve(stack, cluster, live, optimizer)
+        clusters = {setup.label: stack.enter_context(start_cluster(setup, live, kbps, target)) for setup in setups}
+        regions = {label: serve(stack, cluster, live, optimizer, kbps) for label, cluster in clusters.items()}
         start, lag = time.monotonic(), 0.0
-        for step, (users, items, liked) in enumerate(batches):
-            lag = max(lag, keep_pace(start + seconds * step / len(batches)))
+        for step, first in enumerate(range(0, len(stream.liked), BATCH)):
+            ids = {name: all_ids[name][first : first + BATCH] for name in live.TABLES}
+            liked = stream.liked[first : first + BATCH]
+            lag = max(lag, keep_pace(start + seconds * first / len(stream.liked)))
             snapshots.advance(time.monotonic() - start, len(trained))
             with torch.no_grad():
                 for reader, ranker in regions.values():
@@ -106,11 +125,12 @@ def replay(stream: ratings.Ratings, kbps: int, seconds: float, target: int) -> d
                         freshet.torch.load_dense(reader, "head", ranker.head)
                 rankers = {name: ranker for name, (_, ranker) in regions.items()}
                 for name, scorer in {"live model": live, **rankers, "snapshots": snapshots.served}.items():
-                    losses[name].append(log_loss(scorer(users, items), liked))
+                    losses[name].append(log_loss(scorer(ids), liked))
             optimizer.zero_grad()
-            torch.autograd.backward(log_loss(live(users, items), liked, reduction="sum"))
+            torch.autograd.backward(log_loss(live(ids), liked, reduction="sum"))
             optimizer.step()
-            trained.update(itertools.product(["users"], users.tolist()), itertools.product(["items"], items.tolist()))
+            for name, rows in ids.items():
+                trained.update(itertools.product([name], rows.tolist()))
     print(f"Replayed {len(stream.liked):,} ratings over {len(trained):,} rows, at most {lag:.1f} s behind the pace.")
     if lag > seconds / 50:
         print("That is enough to distort what follows: raise --seconds and lower --kbps, or use a quieter machine.")
@@ -122,7 +142,8 @@ def plot(losses: dict[str, torch.Tensor], title: str, path: Path) -> None:
     figure.suptitle(title)
     whole, excess = figure.subplots(1, 2)
     window = max(len(losses["live model"]) // 10, 1)
-    for (name, loss), color in zip(losses.items(), ["black", "tab:blue", "tab:orange", "tab:gray"], strict=True):
+    for number, (name, loss) in enumerate(losses.items()):
+        color = {"live model": "black", "snapshots": "tab:gray"}.get(name, f"C{max(number - 1, 0)}")
         seen = torch.arange(window, len(loss) + 1) * BATCH
         whole.plot(seen, loss.unfold(0, window, 1).mean(dim=1), color=color, label=f"{name}: {loss.mean():.4f}")
         excess.plot(seen, (loss - losses["live model"]).unfold(0, window, 1).mean(dim=1), color=color)
@@ -135,17 +156,23 @@ def plot(losses: dict[str, torch.Tensor], title: str, path: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("path", nargs="?", type=Path, help="lines of user::item::rating::seconds (default: made up)")
+    parser.add_argument("--model", choices=MODELS, default="factors", help="(default: factors)")
+    parser.add_argument(
+        "--compare", choices=SETUPS, action="append", help="a way to serve; repeat it (default: exact and oldest-first)"
+    )
+    parser.add_argument("--seed", type=int, default=1, help="for the untrained weights (default: 1)")
     parser.add_argument("--kbps", type=int, default=300, help="the link's budget, from 100 (default: 300)")
     parser.add_argument("--seconds", type=float, default=120, help="how long the replay takes (default: 120)")
     parser.add_argument("--target", type=int, default=60, help="the staleness target in seconds (default: 60)")
     parser.add_argument("--count", type=int, default=100_000, help="how many ratings to make up (default: 100000)")
     parser.add_argument("--plot", type=Path, default=Path("recommender.png"), help="(default: recommender.png)")
     options = parser.parse_args()
-    torch.manual_seed(1)
+    torch.manual_seed(options.seed)
     torch.set_num_threads(1)
     warnings.filterwarnings("ignore", "Sparse invariant checks")  # from Adagrad, about its own tensors
     stream = ratings.read(options.path) if options.path else ratings.make_up(options.count)
-    losses = replay(stream, options.kbps, options.seconds, options.target)
+    setups = [SETUPS[name] for name in options.compare or ["exact", "oldest-first"]]
+    losses = replay(stream, MODELS[options.model], setups, options.kbps, options.seconds, options.target)
     print(f"{'':14}log loss  above the live model's: all, first half, second half")
     for name, loss in losses.items():
         excess = loss - losses["live model"]

@@ -19,3 +19,10 @@ def test_the_recommender_learns_and_plots(tmp_path, from_file):
     assert list(losses) == ["live model", "Freshet", "oldest first", "snapshots"]
     assert losses["live model"] < 0.69, "no better than a coin"
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.mark.parametrize("model", ["dlrm", "normalised"])
+def test_a_model_with_a_dense_tower_is_served_rounded(tmp_path, model):
+    command = [sys.executable, EXAMPLE, "--model", model, "--compare", "auto", "--count", "5000", "--seconds", "5"]
+    report = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, cwd=tmp_path).stdout
+    assert re.search(r"^auto +0\.\d+ ", report, re.MULTILINE)
