@@ -30,6 +30,8 @@ type runCommand struct {
 
 	System      *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
 	Policy      *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
+	TopKEvery   *scenario.Span       `group:"System" name:"top-k-every" placeholder:"10m" help:"Model time between the rounds of top-k."`
+	TopKShare   *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
 	Coding      *string              `group:"System" placeholder:"delta" help:"delta or raw."`
 	Precision   *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
 	NoBound     *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
@@ -86,6 +88,8 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.Measure, c.Measure)
 	assign(&s.System, c.System)
 	assign(&s.Policy, c.Policy)
+	assign(&s.TopKEvery, c.TopKEvery)
+	assign(&s.TopKShare, c.TopKShare)
 	assign(&s.Coding, c.Coding)
 	assign(&s.Precision, c.Precision)
 	assign(&s.Format, c.Format)

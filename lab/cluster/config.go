@@ -114,12 +114,28 @@ func (c Config) sections() section {
 		"groups":     groups,
 		"partitions": 4 * groups,
 		"staleness":  staleness,
-		"feeds":      section{"policy": setting.Policy, "coding": setting.Coding, "audit_every": setting.Real(auditEvery)},
+		"feeds":      c.feeds(),
 		"tables":     c.Tables,
 		"origin":     origin,
 		"regions":    regions,
 		"links":      links,
 	}
+}
+
+func (c Config) feeds() section {
+	setting := c.Setting
+	feeds := section{"policy": setting.Policy, "coding": setting.Coding, "audit_every": setting.Real(auditEvery)}
+	topK := section{}
+	if setting.TopKEvery.Length > 0 {
+		topK["every"] = setting.TopKEvery.Real(setting)
+	}
+	if setting.TopKShare != 0 {
+		topK["share"] = setting.TopKShare
+	}
+	if len(topK) > 0 {
+		feeds["top_k"] = topK
+	}
+	return feeds
 }
 
 // rate rounds down, so that Freshet is never told of more than the lab allows.

@@ -32,6 +32,9 @@ type Setting struct {
 	Policy  string `json:"policy"`
 	Coding  string `json:"coding"`
 	NoBound bool   `json:"no_bound" yaml:"no_bound"`
+	// The top-k policy releases the part TopKShare of all rows every TopKEvery. Zero leaves each to Freshet.
+	TopKEvery Span    `json:"top_k_every,omitzero" yaml:"top_k_every"`
+	TopKShare float64 `json:"top_k_share,omitempty" yaml:"top_k_share"`
 
 	Topology    string        `json:"topology"`
 	BudgetScale float64       `json:"budget_scale" yaml:"budget_scale"`

@@ -1,6 +1,9 @@
 package priority
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Time is counted in ticks, and spans of it in targets, so that the policy
 // behaves the same whether the target is a second or an hour.
@@ -14,6 +17,7 @@ func (t tick) targets() float32 { return float32(t) / ticksInTarget }
 type Planner struct {
 	target, bound time.Duration
 	tickLength    time.Duration
+	rounds        Rounds
 	tables        []table
 	// counting is set by the first Priority queue. Until then rows cost no memory.
 	counting bool
@@ -29,7 +33,12 @@ type table struct {
 // NewPlanner returns the planner of a partition whose rows should arrive
 // within target and must within bound. A bound of zero means that there is none.
 func NewPlanner(target, bound time.Duration) *Planner {
-	return &Planner{target: target, bound: bound, tickLength: max(1, target/ticksInTarget)}
+	return &Planner{target: target, bound: bound, tickLength: max(1, target/ticksInTarget), rounds: DefaultRounds(target)}
+}
+
+// SetRounds replaces the default rounds of TopK queues. A field that is zero keeps its default.
+func (p *Planner) SetRounds(rounds Rounds) {
+	p.rounds = Rounds{Every: cmp.Or(rounds.Every, p.rounds.Every), Share: cmp.Or(rounds.Share, p.rounds.Share)}
 }
 
 // SetWeight says how much a table's staleness counts. The default is 1.

@@ -105,6 +105,7 @@ func TestOldestFirstGoesByBirth(t *testing.T) {
 
 func TestTopKSendsTheFarthestMovedAndStarvesTheRest(t *testing.T) {
 	planner := NewPlanner(target, 0)
+	planner.SetRounds(Rounds{Every: target, Share: 0.05})
 	queue := planner.NewQueue(TopK)
 	for slot := range uint32(40) {
 		planner.Written(0, Ref{Slot: slot})
@@ -113,7 +114,7 @@ func TestTopKSendsTheFarthestMovedAndStarvesTheRest(t *testing.T) {
 	if early := drain(queue, 0); len(early) > 0 {
 		t.Fatalf("sent %v before the first round", early)
 	}
-	for round := 1; round < roundsInSnapshot; round++ {
+	for round := 1; round < snapshotTargets; round++ {
 		now := time.Duration(round) * target
 		if got, want := drain(queue, now), []Ticket{39, 38}; !slices.Equal(got, want) {
 			t.Fatalf("round %d sent %v, want %v", round, got, want)
@@ -121,7 +122,7 @@ func TestTopKSendsTheFarthestMovedAndStarvesTheRest(t *testing.T) {
 		queue.Put(now, 38, Item{Distance: 100, HasBase: true})
 		queue.Put(now, 39, Item{Distance: 200, HasBase: true})
 	}
-	if got := drain(queue, roundsInSnapshot*target); len(got) != 40 {
+	if got := drain(queue, snapshotTargets*target); len(got) != 40 {
 		t.Errorf("the snapshot sent %d rows of 40", len(got))
 	}
 }

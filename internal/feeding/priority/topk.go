@@ -8,11 +8,21 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
-// QuickUpdate's defaults (NSDI 2024): 5% of the rows every 10 minutes, and all of them every 6 hours.
-const (
-	topShare         = 0.05
-	roundsInSnapshot = 36
-)
+// Rounds says how often the TopK policy releases rows, and how many.
+type Rounds struct {
+	Every time.Duration
+	// Share is the part of all rows that a round releases, at most.
+	Share float64
+}
+
+// DefaultRounds returns the rounds that were found to suit TopK best: see journal/a-fair-top-k.md.
+// QuickUpdate's own are 5% of the rows every 10 minutes (NSDI 2024).
+func DefaultRounds(target time.Duration) Rounds {
+	return Rounds{Every: target / 40, Share: 0.01}
+}
+
+// snapshotTargets is how many targets pass between the rounds that release every row: QuickUpdate's 6 hours.
+const snapshotTargets = 36
 
 // The lists of a topK.
 const (
@@ -20,18 +30,17 @@ const (
 	released
 )
 
-// topK is the TopK policy. Once a target it releases the rows that moved most.
+// topK is the TopK policy. In each round it releases the rows that moved most.
 // It sorts the backlog to find them, as the system that it stands for does.
 //
 // Two things favour it: its snapshots leave out unchanged rows, and rows that
 // the receiver has never had, such as a first load, go at once.
 type topK struct {
-	planner   *Planner
-	lists     lists
-	moved     paged.Array[float32]
-	rounds    int
-	nextRound time.Duration
-	started   bool
+	planner                 *Planner
+	lists                   lists
+	moved                   paged.Array[float32]
+	started                 bool
+	nextRound, nextSnapshot time.Duration
 }
 
 func newTopK(planner *Planner) *topK { return &topK{planner: planner, lists: newLists(2)} }
@@ -68,18 +77,21 @@ func (q *topK) PrefetchRow(Ref) {}
 
 func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
 	if !q.started {
-		q.started, q.nextRound = true, now+q.planner.target
+		q.started = true
+		q.nextRound = now + q.planner.rounds.Every
+		q.nextSnapshot = now + snapshotTargets*q.planner.target
 	}
 	if now >= q.nextRound {
-		q.nextRound = max(q.nextRound+q.planner.target, now)
-		q.release()
+		q.nextRound = max(q.nextRound+q.planner.rounds.Every, now)
+		q.release(now)
 	}
 	ticket, found := q.lists.first(released)
 	return ticket, found && q.lists.remove(ticket)
 }
 
-func (q *topK) release() {
-	if q.rounds++; q.rounds%roundsInSnapshot == 0 {
+func (q *topK) release(now time.Duration) {
+	if now >= q.nextSnapshot {
+		q.nextSnapshot = now + snapshotTargets*q.planner.target
 		q.lists.splice(held, released)
 		return
 	}
@@ -91,7 +103,7 @@ func (q *topK) release() {
 	slices.SortFunc(backlog, func(a, b Ticket) int {
 		return cmp.Compare(*q.moved.At(uint32(b)), *q.moved.At(uint32(a)))
 	})
-	top := topShare * float64(q.planner.rows())
+	top := q.planner.rounds.Share * float64(q.planner.rows())
 	for rank, ticket := range backlog {
 		if float64(rank) < top {
 			q.lists.push(released, ticket)

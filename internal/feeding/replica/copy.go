@@ -66,6 +66,7 @@ func (c *Copy) newContents(rows *rowset.Set) contents {
 	const marksPerTarget = 200
 	timeline := frontier.NewTimeline(c.options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.options.Target, c.options.Bound)
+	planner.SetRounds(c.options.TopK)
 	made := contents{partition: feed.NewPartition(rows, timeline, planner, &c.node.memory)}
 	for _, site := range c.options.Regions {
 		made.addRegion(site, c.options).trackedFrom = rows.Frontier

@@ -71,6 +71,8 @@ type Options struct {
 	Policy     priority.Policy
 	Delta      bool
 	FeedMemory int64
+	// TopK is for the policy of that name.
+	TopK priority.Rounds
 
 	// Regions, on an origin, lists the sites that it has a link to.
 	Regions []string

@@ -35,8 +35,9 @@ type Staleness struct{ Target, Bound time.Duration }
 // Feeds says how rows are chosen and coded.
 type Feeds struct {
 	Policy     priority.Policy
-	Delta      bool  // code rows against the value that the receiver holds
-	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
+	TopK       priority.Rounds // for that policy; a field that is zero has its default
+	Delta      bool            // code rows against the value that the receiver holds
+	Memory     int64           // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
 	NoRefill   bool // relays take no rows from hosts
 	// WaitingWeight is how many times more `precision: auto` minds the error of a row that waits than that of rounding.

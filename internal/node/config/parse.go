@@ -89,15 +89,21 @@ func parseStaleness(f field) Staleness {
 }
 
 func parseFeeds(f field) Feeds {
-	fields := f.section("policy", "coding", "memory", "audit_every", "refill", "waiting_weight")
+	fields := f.section("policy", "top_k", "coding", "memory", "audit_every", "refill", "waiting_weight")
 	return Feeds{
 		Policy:        optional(fields["policy"], priority.Priority, priority.ParsePolicy),
+		TopK:          parseTopK(fields["top_k"]),
 		Delta:         optional(fields["coding"], true, either("delta", "raw")),
 		Memory:        optional(fields["memory"], 0, parseSize),
 		AuditEvery:    optional(fields["audit_every"], defaultAuditEvery, parseDuration),
 		NoRefill:      optional(fields["refill"], false, either("off", "on")),
 		WaitingWeight: optional(fields["waiting_weight"], defaultWaitingWeight, parseWaitingWeight),
 	}
+}
+
+func parseTopK(f field) priority.Rounds {
+	fields := f.section("every", "share")
+	return priority.Rounds{Every: optional(fields["every"], 0, parseDuration), Share: optional(fields["share"], 0, parseShare)}
 }
 
 func parseTables(f field) []Table {

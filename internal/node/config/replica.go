@@ -17,6 +17,7 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		Target:     c.Staleness.Target,
 		Bound:      c.Staleness.Bound,
 		Policy:     c.Feeds.Policy,
+		TopK:       c.Feeds.TopK,
 		Delta:      c.Feeds.Delta,
 		FeedMemory: c.Feeds.Memory,
 		NoRefill:   c.Feeds.NoRefill,

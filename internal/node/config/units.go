@@ -74,6 +74,14 @@ func between(least, most int) func(string) (int, error) {
 	}
 }
 
+func parseShare(text string) (float64, error) {
+	share, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(share > 0 && share <= 1) {
+		return 0, fmt.Errorf("%q is not a share: write a number above 0 and at most 1, such as 0.05", text)
+	}
+	return share, nil
+}
+
 func parseWeight(text string) (float64, error) {
 	weight, err := strconv.ParseFloat(text, 64)
 	if err != nil || !(weight >= 1e-6 && weight <= 1e6) {
