@@ -23,6 +23,7 @@ var rewrite = flag.Bool("rewrite", false, "write this client's answers into "+ve
 type vectors struct {
 	Rows   []rowVector   `json:"rows"`
 	Places []placeVector `json:"places"`
+	Grids  []gridVector  `json:"grids"`
 }
 
 // rowVector has its bytes in hex. Weights are little-endian float32.
@@ -32,6 +33,17 @@ type rowVector struct {
 	// A format that refuses the row is absent from both.
 	Encoded map[string]string `json:"encoded"`
 	Decoded map[string]string `json:"decoded"`
+}
+
+// gridVector is a row that is rounded to a grid.
+type gridVector struct {
+	Name       string  `json:"name"`
+	Step       float64 `json:"step"`
+	FinerShare float64 `json:"finer_share"`
+	ID         uint64  `json:"id,string"`
+	Weights    string  `json:"weights"`
+	// A format that refuses the row is absent.
+	Encoded map[string]string `json:"encoded"`
 }
 
 type placeVector struct {
@@ -46,7 +58,7 @@ type placeVector struct {
 func TestSharedVectors(t *testing.T) {
 	text, err := os.ReadFile(vectorsPath)
 	var want, got vectors
-	if err != nil || json.Unmarshal(text, &want) != nil || len(want.Rows) == 0 || len(want.Places) == 0 {
+	if err != nil || json.Unmarshal(text, &want) != nil || len(want.Rows) == 0 || len(want.Places) == 0 || len(want.Grids) == 0 {
 		t.Fatalf("%s holds no vectors: %v", vectorsPath, err)
 	}
 	for _, vector := range want.Rows {
@@ -61,6 +73,9 @@ func TestSharedVectors(t *testing.T) {
 		vector.Partition = int(partition.Of(table.id().Key(vector.ID), vector.Partitions))
 		got.Places = append(got.Places, vector)
 	}
+	for _, vector := range want.Grids {
+		got.Grids = append(got.Grids, roundToGrid(t, vector))
+	}
 	if *rewrite {
 		text, _ = json.MarshalIndent(got, "", " ")
 		if err := os.WriteFile(vectorsPath, append(text, '\n'), 0o644); err != nil {
@@ -70,6 +85,23 @@ func TestSharedVectors(t *testing.T) {
 	}
 	expectSame(t, got.Rows, want.Rows)
 	expectSame(t, got.Places, want.Places)
+	expectSame(t, got.Grids, want.Grids)
+}
+
+func roundToGrid(t *testing.T, vector gridVector) gridVector {
+	packed, err := hex.DecodeString(vector.Weights)
+	if err != nil {
+		t.Fatal(err)
+	}
+	grid := Grid{Step: vector.Step, FinerShare: vector.FinerShare}
+	vector.Encoded = map[string]string{}
+	for _, format := range []Format{FP32, FP16, BF16} {
+		value := grid.Encode(nil, format, vector.ID, Decode(nil, FP32, packed))
+		if weight.Check(row.Format(format), 0, value) == nil {
+			vector.Encoded[format.String()] = hex.EncodeToString(value)
+		}
+	}
+	return vector
 }
 
 func convert(t *testing.T, vector rowVector) rowVector {

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from freshet import Format, Publisher, Reader, Receipt, decode, encode
+from freshet import Format, Publisher, Reader, Receipt, decode
 from freshet.local import Cluster
 
 #: How many batches are submitted ahead of the one that is waited for.
@@ -29,7 +29,6 @@ def measure(cluster: Cluster, format: Format, options: argparse.Namespace) -> No
     table, random = format.name.lower(), np.random.default_rng(1)
     batches = random.integers(2**64, size=(options.rows // options.batch, options.batch), dtype=np.uint64)
     weights = random.standard_normal((options.batch, options.dimension), np.float32)
-    served = decode(format, encode(format, weights))
     took = []
 
     def publish() -> None:
@@ -50,6 +49,7 @@ def measure(cluster: Cluster, format: Format, options: argparse.Namespace) -> No
     for relay in away:
         relay.kill()
     with Publisher(cluster.origin_addresses, "bench", tls=cluster.credentials("trainer")) as publisher:
+        served = decode(format, publisher.grid(table).encode(format, batches[0], weights))
         timed(f"{table} publish", batches.size, publish)
     for relay in away:
         relay.start()
@@ -71,11 +71,12 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=20_000)
     parser.add_argument("--dimension", type=int, default=128)
     parser.add_argument("--formats", nargs="+", default=["fp16", "bf16", "int8", "fp32"])
+    parser.add_argument("--precision", default="exact", help="exact, or a step such as 2^-10, which int8 cannot have")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--origin-only", action="store_true", help="feed the region only after the publishing")
     options = parser.parse_args()
     for name in options.formats:
-        tables = [{"name": name, "format": name, "dimension": options.dimension}]
+        tables = [{"name": name, "format": name, "dimension": options.dimension, "precision": options.precision}]
         with Cluster(tables, budget="10Gbps", shards=2, tls=options.tls) as cluster:
             measure(cluster, Format[name.upper()], options)
 

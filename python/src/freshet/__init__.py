@@ -3,18 +3,23 @@
 A trainer uses a Publisher, and a ranker a Reader. freshet.torch and freshet.torchrec attach them to a model.
 """
 
+from freshet.batch import Batch
 from freshet.errors import FencedError, FreshetError, NotReadyError
 from freshet.formats import Format, decode, encode
+from freshet.grid import Grid
 from freshet.publisher import Publisher, Receipt
 from freshet.reader import Reader
 from freshet.rows import Rows, UnansweredError
-from freshet.table import Table
+from freshet.table import Precision, Table
 
 __all__ = [
+    "Batch",
     "FencedError",
     "Format",
     "FreshetError",
+    "Grid",
     "NotReadyError",
+    "Precision",
     "Publisher",
     "Reader",
     "Receipt",

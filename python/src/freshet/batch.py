@@ -2,14 +2,14 @@
 
 import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from freshet.arrays import Array, Ids, Positions, as_ids, as_numpy, split
-from freshet.formats import encode
+from freshet.grid import Grid
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.v1.publish_pb2 import Rows
 
@@ -19,14 +19,22 @@ _PART_BYTES = 512 << 10
 
 @dataclass(frozen=True)
 class Batch:
+    """Rows that are checked and rounded. Publisher.round makes one, and Publisher.submit_batch publishes its bytes."""
+
     table: Table
     ids: Ids
     #: A row of bytes for each id, or None to delete them.
     values: NDArray[np.uint8] | None = None
     importance: NDArray[np.float32] | None = None
+    #: What values were rounded to.
+    grid: Grid = field(default_factory=Grid)
+    #: Marks an import or a first load.
+    bulk: bool = False
 
     @classmethod
-    def writing(cls, table: Table, ids: Array, weights: Array, importance: Array | None) -> Self:
+    def writing(
+        cls, table: Table, ids: Array, weights: Array, importance: Array | None, grid: Grid, bulk: bool = False
+    ) -> Self:
         checked, rows = _distinct(ids), as_numpy(weights)
         if rows.dtype.kind != "f":
             raise TypeError(f"weights are {rows.dtype}: give floating-point numbers, which are rounded to the format")
@@ -40,7 +48,7 @@ class Batch:
         hints = None if importance is None else as_numpy(importance).astype(np.float32)
         if hints is not None and (hints.shape != checked.shape or not (np.isfinite(hints) & (hints >= 0)).all()):
             raise ValueError("importance: give a finite number from 0 up for each id")
-        return cls(table, checked, encode(table.format, rows), hints)
+        return cls(table, checked, grid.encode(table.format, checked, rows), hints, grid, bulk)
 
     @classmethod
     def deleting(cls, table: Table, ids: Array) -> Self:
@@ -58,7 +66,7 @@ class Batch:
 
     def fill(self, message: Rows, rows: Positions) -> int:
         """Puts some rows in a message, and returns about how many bytes they take."""
-        message.table = self.table.name
+        message.table, message.bulk = self.table.name, self.bulk
         if self.values is None:
             message.deletes.extend(self.ids[rows].tolist())
             return 8 * len(rows)

@@ -38,9 +38,7 @@ def encode(format: Format, weights: Array) -> NDArray[np.uint8]:
     Raises ValueError for a weight that is NaN, infinite, or too large for the format.
     """
     with np.errstate(all="ignore"):
-        rows = np.ascontiguousarray(as_numpy(weights), dtype="<f4")
-        if rows.ndim != 2 or rows.shape[1] == 0:
-            raise ValueError(f"weights have shape {rows.shape}: give a matrix with one row for each id")
+        rows = as_matrix(weights)
         if format is Format.INT8:
             packed = _encode_int8(rows)
         elif format is Format.BF16:
@@ -54,6 +52,14 @@ def encode(format: Format, weights: Array) -> NDArray[np.uint8]:
             "publish only finite weights that the format can hold"
         )
     return packed
+
+
+def as_matrix(weights: Array) -> NDArray[np.float32]:
+    """Returns weights as rows of float32, without a copy if they are that already."""
+    rows = np.ascontiguousarray(as_numpy(weights), dtype="<f4")
+    if rows.ndim != 2 or rows.shape[1] == 0:
+        raise ValueError(f"weights have shape {rows.shape}: give a matrix with one row for each id")
+    return rows
 
 
 def decode(format: Format, packed: NDArray[np.uint8]) -> NDArray[np.float32]:

@@ -11,7 +11,7 @@ import grpc
 from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
-from freshet.v1.publish_pb2 import PublishToGroupRequest
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 
 #: Below the 64 that the origin remembers, so a retry is always recognised.
 _SEQUENCES = 32
@@ -27,7 +27,7 @@ class Part:
         self.size = size
         self.deadline = deadline
         self.sequence = 0
-        self.version: Future[int] = Future()
+        self.answer: Future[PublishToGroupResponse] = Future()
 
 
 def seconds_until(deadline: float) -> float | None:
@@ -60,9 +60,9 @@ class Lane:
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
                 self._changed.wait(seconds_until(min([part.deadline, *expiries])))
             if self._closed:
-                part.version.set_exception(FreshetError("the publisher is closed"))
+                part.answer.set_exception(FreshetError("the publisher is closed"))
             elif time.monotonic() >= part.deadline:
-                part.version.set_exception(unacknowledged())
+                part.answer.set_exception(unacknowledged())
             else:
                 if part.request.HasField("rows"):
                     self._sequence += 1
@@ -78,7 +78,7 @@ class Lane:
         self._thread.join()
         with self._changed:
             while self._parts:
-                self._parts.pop().version.set_exception(FreshetError("the publisher is closed"))
+                self._parts.pop().answer.set_exception(FreshetError("the publisher is closed"))
 
     def _make_room(self) -> bool:
         self._drop_expired()
@@ -93,7 +93,7 @@ class Lane:
         for part in self._parts[self._sent :]:
             if part.deadline <= now:
                 self._parts.remove(part)
-                part.version.set_exception(unacknowledged())
+                part.answer.set_exception(unacknowledged())
 
     def _run(self) -> None:
         while True:
@@ -120,7 +120,7 @@ class Lane:
             return
         with self._leaders.while_leading(self._group, leader, answers):
             for answer in answers:
-                self._answer(answer.version)
+                self._answer(answer)
 
     def _requests(self, stream: int) -> Iterator[PublishToGroupRequest]:
         """gRPC runs this on a thread of its own."""
@@ -142,13 +142,13 @@ class Lane:
                 self._changed.wait()
         return None
 
-    def _answer(self, outcome: int | FreshetError) -> None:
+    def _answer(self, outcome: PublishToGroupResponse | FreshetError) -> None:
         """Gives the origin's last word to the oldest part. A stream can be refused before any part is on it."""
         with self._changed:
-            if isinstance(outcome, int) and self._sent:
-                self._parts.pop(0).version.set_result(outcome)
+            if isinstance(outcome, PublishToGroupResponse) and self._sent:
+                self._parts.pop(0).answer.set_result(outcome)
             elif isinstance(outcome, FreshetError) and self._parts:
-                self._parts.pop(0).version.set_exception(outcome)
+                self._parts.pop(0).answer.set_exception(outcome)
             self._sent = max(self._sent - 1, 0)
             self._changed.notify_all()
 

@@ -14,6 +14,7 @@ import grpc
 
 from freshet.credentials import Credentials
 from freshet.errors import transient
+from freshet.grid import Grid
 from freshet.node import Node, Stream
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
@@ -42,6 +43,7 @@ class Leaders:
         self._watches: dict[str, _Watch] = {}
         self._watchers: dict[str, threading.Thread] = {}
         self._refusals: dict[str, grpc.RpcError | None] = {}  # how a node turned this client away, if it did
+        self._grids: dict[str, Grid] = {}  # the last that came from the leader of group 0
         self._calls: dict[Stream[object], tuple[int, Node]] = {}
         with self._changed:
             self._watch_all(addresses)
@@ -60,6 +62,14 @@ class Leaders:
         """The nodes that were given, and all that they have named."""
         with self._changed:
             return list(self._watchers)
+
+    def grid(self, table: str) -> Grid | None:
+        """A table's grid, as the leader of group 0 last gave it, or None if that node did not list the table.
+
+        The grids come with the node's claim to lead, so they are known once a request has reached it.
+        """
+        with self._changed:
+            return self._grids.get(table)
 
     def wait_for(self, group: int) -> Node | None:
         """Returns the group's leader once it has one, or None once closed. Raises if every node refuses to say."""
@@ -131,6 +141,8 @@ class Leaders:
                 if terms != watch.terms:
                     watch.terms = terms
                     self._announce()
+                if self._leader(0) is watch.node:
+                    self._grids = {table: Grid.told(grid) for table, grid in news.grids.items()}
 
     def _drop_silent(self) -> None:
         while not self._closed.wait(_SILENCE / 8):

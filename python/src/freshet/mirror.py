@@ -9,10 +9,14 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Iterator, Sequence
-from typing import Self
+from collections.abc import Callable, Iterator, Sequence
+from typing import Self, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
 
 from freshet.arrays import Positions
+from freshet.batch import Batch
 from freshet.changes import Changes
 from freshet.errors import FreshetError
 from freshet.publisher import Publisher
@@ -20,6 +24,9 @@ from freshet.table import find_table
 
 #: About the most weights copied between two steps, which bounds both the memory used and the next step's wait.
 _LOAD = 4 << 20
+
+#: Is given each batch that the origin has acknowledged, and its rows' versions.
+OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
 
 _log = logging.getLogger("freshet")
 
@@ -32,13 +39,22 @@ class Mirror:
     """
 
     def __init__(
-        self, publisher: Publisher, tables: Sequence[Changes], *, every: float, dense_every: float, initial: bool
+        self,
+        publisher: Publisher,
+        tables: Sequence[Changes],
+        *,
+        every: float,
+        dense_every: float,
+        initial: bool,
+        on_published: OnPublished | None = None,
     ) -> None:
         #: How many rows the origin has acknowledged.
         self.published = 0
         self._publisher = publisher
         self._tables = tables
         self._every, self._dense_every = every, dense_every
+        self._on_published = on_published
+        self._loading = initial  # until the whole model has been published once
         self._changed = threading.Condition()  # guards what follows
         self._stepping = False
         self._copying = False  # or waiting to, which holds back the next step
@@ -49,7 +65,7 @@ class Mirror:
             if initial:
                 changes.mark(slice(None))
             elif changes.table.dense:
-                changes.assume_published()
+                changes.assume_published(publisher.grid(changes.table.name))
         self._thread = threading.Thread(target=self._run, name="freshet-mirror", daemon=True)
         self._thread.start()
 
@@ -154,6 +170,7 @@ class Mirror:
                 with_dense = now >= dense_due or flushes > self._flushes_done
             due, dense_due = now + self._every, now + self._dense_every if with_dense else dense_due
             if self._round([changes for changes in self._tables if with_dense or not changes.table.dense]):
+                self._loading = False
                 with self._changed:
                     self._flushes_done = flushes
                     self._changed.notify_all()
@@ -180,10 +197,17 @@ class Mirror:
     def _publish(self, load: list[tuple[Changes, Positions]]) -> bool:
         with self._between_steps():
             taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
-        batches = [changes.batch(rows, weights) for changes, rows, weights in taken]
+        batches = [
+            changes.batch(rows, weights, self._publisher.grid(changes.table.name), bulk=self._loading)
+            for changes, rows, weights in taken
+        ]
         try:
-            for receipt in [self._publisher.submit_batch(batch) for batch in batches]:
-                self.published += len(receipt.wait())
+            receipts = [self._publisher.submit_batch(batch) for batch in batches]
+            for batch, receipt in zip(batches, receipts, strict=True):
+                versions = receipt.wait()
+                self.published += len(versions)
+                if self._on_published and len(versions):
+                    self._on_published(batch, versions)
         except TimeoutError as error:
             _log.warning("rows will be published again: %s", error)
             for changes, rows in load:

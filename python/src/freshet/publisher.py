@@ -13,30 +13,41 @@ from numpy.typing import NDArray
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch
 from freshet.credentials import Credentials, Folder
+from freshet.grid import Grid
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
 from freshet.node import Node, SilentError, describe, list_addresses
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
-from freshet.v1.publish_pb2 import PublishToGroupRequest, Stamp
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Stamp
 
 
 class Receipt:
     """Stands for a submitted batch."""
 
-    def __init__(self, rows: int, parts: list[tuple[Future[int], Positions]], deadline: float) -> None:
-        self._rows = rows
+    def __init__(
+        self, batch: Batch, parts: list[tuple[Future[PublishToGroupResponse], Positions]], deadline: float
+    ) -> None:
+        #: The bytes that are being published, after rounding: a row for each id. None for deletes.
+        self.values = batch.values
+        #: What they were rounded to.
+        self.grid = batch.grid
+        self._rows = len(batch.ids)
         self._parts = parts
         self._deadline = deadline
 
     def wait(self) -> NDArray[np.uint64]:
         """Returns each row's version, once all are on the disks of two origin nodes.
 
-        After an error any of the rows may or may not be published.
+        In a table whose precision is not exact, a row that already had the bytes sent keeps its older version,
+        and that is the one returned. After an error any of the rows may or may not be published.
         """
         versions = np.zeros(self._rows, np.uint64)
-        for version, rows in self._parts:
-            versions[rows] = _wait(version, self._deadline)
+        for pending, rows in self._parts:
+            answer = _wait(pending, self._deadline)
+            versions[rows] = answer.version
+            if answer.unchanged:
+                versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
         return versions
 
 
@@ -85,31 +96,60 @@ class Publisher:
             self._describe()
         return find_table(self._tables, name)
 
-    def publish(self, table: str, ids: Array, weights: Array, *, importance: Array | None = None) -> NDArray[np.uint64]:
-        """Submits rows, waits for them, and returns their versions."""
-        return self.submit(table, ids, weights, importance=importance).wait()
+    def grid(self, table: str) -> Grid:
+        """The grid to which a batch of the table would be rounded now."""
+        self.table(table)
+        # A table that was only just added may be described before the leader of group 0 has listed it.
+        return self._leaders.grid(table) or self._described_grids[table]
 
-    def submit(self, table: str, ids: Array, weights: Array, *, importance: Array | None = None) -> Receipt:
-        """Checks any number of rows, rounds a copy to the table's format, and queues it. After an error none is sent.
+    def publish(
+        self, table: str, ids: Array, weights: Array, *, importance: Array | None = None, bulk: bool = False
+    ) -> NDArray[np.uint64]:
+        """Submits rows, waits for them, and returns their versions."""
+        return self.submit(table, ids, weights, importance=importance, bulk=bulk).wait()
+
+    def submit(
+        self, table: str, ids: Array, weights: Array, *, importance: Array | None = None, bulk: bool = False
+    ) -> Receipt:
+        """Checks any number of rows, rounds a copy to the table's grid and format, and queues it.
 
         weights has a row for each id, and no id may appear twice. A dense table takes one id, and weights of any
         shape. importance has, for each id, a hint from 0 (none) upward of how much the change matters.
+        bulk marks an import or a first load, so that `precision: auto` does not take it for the pace of training.
 
-        It blocks while the queue is full, which is how an overloaded origin slows a trainer.
+        After an error nothing is sent. It blocks while the queue is full, which is how an overloaded origin
+        slows a trainer.
         """
-        return self.submit_batch(Batch.writing(self.table(table), ids, weights, importance))
+        return self.submit_batch(self.round(table, ids, weights, importance=importance, bulk=bulk))
+
+    def round(
+        self,
+        table: str,
+        ids: Array,
+        weights: Array,
+        *,
+        importance: Array | None = None,
+        bulk: bool = False,
+        grid: Grid | None = None,
+    ) -> Batch:
+        """Checks and rounds rows as submit would, but sends nothing. submit_batch then publishes exactly those bytes.
+
+        It is for callers that must know the bytes before any host can serve them. A grid, if given, takes the place
+        of the table's: with Grid() the weights are rounded only to the format.
+        """
+        return Batch.writing(self.table(table), ids, weights, importance, grid or self.grid(table), bulk)
 
     def delete(self, table: str, ids: Array) -> NDArray[np.uint64]:
         """Deletes rows, and returns the versions from which they do not exist."""
         return self.submit_batch(Batch.deleting(self.table(table), ids)).wait()
 
     def submit_batch(self, batch: Batch) -> Receipt:
-        """Queues rows that are already checked and rounded."""
+        """Queues rows that are already checked and rounded. A retry sends the same bytes, even on a new grid."""
         deadline, parts = self._deadline(), []
         for group, rows in batch.split(self._partitions, len(self._lanes)):
             request = PublishToGroupRequest(group=group, stamp=self._stamp)
             parts.append((self._push(request, batch.fill(request.rows, rows), deadline), rows))
-        return Receipt(len(batch.ids), parts, deadline)
+        return Receipt(batch, parts, deadline)
 
     def _open(self, writer: str) -> Stamp:
         """Moves the writer to a new epoch in every group.
@@ -120,16 +160,16 @@ class Publisher:
         if not 1 <= len(writer.encode()) <= 128:
             raise ValueError(f"writer is {writer!r}: give a name of 1 to 128 bytes")
         deadline = self._deadline()
-        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), 0, deadline), deadline))
+        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), 0, deadline), deadline).version)
         requests = [PublishToGroupRequest(group=group, stamp=stamp) for group in range(len(self._lanes))]
         for moved in [self._push(request, 0, deadline) for request in requests]:
             _wait(moved, deadline)
         return stamp
 
-    def _push(self, request: PublishToGroupRequest, size: int, deadline: float) -> Future[int]:
+    def _push(self, request: PublishToGroupRequest, size: int, deadline: float) -> Future[PublishToGroupResponse]:
         part = Part(request, size, deadline)
         self._lanes[request.group].push(part)
-        return part.version
+        return part.answer
 
     def _describe(self) -> DescribeResponse:
         deadline = self._deadline()
@@ -145,6 +185,7 @@ class Publisher:
                         raise TimeoutError(str(error)) from None
                     time.sleep(0.05)
                 else:
+                    self._described_grids = {table.name: Grid.told(table.grid) for table in description.tables}
                     self._tables = tables_of(description)
                     return description
 
@@ -152,7 +193,7 @@ class Publisher:
         return math.inf if self.timeout is None else time.monotonic() + self.timeout
 
 
-def _wait(version: Future[int], deadline: float) -> int:
-    if not wait([version], seconds_until(deadline)).done:
+def _wait(answer: Future[PublishToGroupResponse], deadline: float) -> PublishToGroupResponse:
+    if not wait([answer], seconds_until(deadline)).done:
         raise unacknowledged()
-    return version.result()
+    return answer.result()

@@ -1,7 +1,8 @@
 """Tables, and the arithmetic that says where a row lives. docs/api.md defines it."""
 
+import enum
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import xxhash
@@ -14,6 +15,17 @@ from freshet.v1.directory_pb2 import DescribeResponse
 MAX_LAYER_BYTES = 64 << 20
 
 
+class Precision(enum.Enum):
+    """How a table's grid is chosen, as its configuration says."""
+
+    #: Weights are only rounded to the table's format.
+    EXACT = 1
+    #: The configuration gives the step.
+    FIXED = 2
+    #: The origin steers the step.
+    AUTO = 3
+
+
 @dataclass(frozen=True)
 class Table:
     name: str
@@ -22,6 +34,8 @@ class Table:
     dimension: int
     #: A retired table takes no publishes. Lookups go on.
     retired: bool = False
+    #: Whether publishers round the table's rows, as last heard. Publisher.grid says to what.
+    precision: Precision = field(default=Precision.EXACT, compare=False)
 
     @property
     def dense(self) -> bool:
@@ -43,7 +57,13 @@ class Table:
 
 def tables_of(description: DescribeResponse) -> dict[str, Table]:
     return {
-        table.name: Table(table.name, Format(table.format), table.dimension, table.retired)
+        table.name: Table(
+            table.name,
+            Format(table.format),
+            table.dimension,
+            table.retired,
+            Precision(table.precision or Precision.EXACT),
+        )
         for table in description.tables
     }
 

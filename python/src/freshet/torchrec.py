@@ -14,7 +14,7 @@ from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
 
 from freshet.changes import Changes
-from freshet.mirror import Mirror
+from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
 from freshet.table import Table
 from freshet.torch.sources import Matrix, track_layers
@@ -32,6 +32,7 @@ def attach(
     every: float = 1,
     dense_every: float = 10,
     initial: bool = True,
+    on_published: OnPublished | None = None,
 ) -> "TrackerMirror":
     """As freshet.torch.attach, but tables gives the name of a TorchRec table, or the module for a dense table.
 
@@ -52,7 +53,9 @@ def attach(
         elif first:
             tracked.append((None, track_layers(table, source)))
     changes = [changes for _, changes in tracked]
-    mirror = TrackerMirror(publisher, changes, every=every, dense_every=dense_every, initial=initial)
+    mirror = TrackerMirror(
+        publisher, changes, every=every, dense_every=dense_every, initial=initial, on_published=on_published
+    )
     mirror._tracker, mirror._tracked = tracker, tracked
     return mirror
 

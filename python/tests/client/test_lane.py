@@ -18,4 +18,4 @@ def test_each_request_names_the_one_before_it_on_the_stream():
         parts[1].deadline = 0
         requests = list(itertools.islice(lane._requests(0), 3))
     assert [(request.after, request.stamp.sequence) for request in requests] == [(0, 1), (1, 3), (3, 4)]
-    assert isinstance(parts[1].version.exception(), TimeoutError)
+    assert isinstance(parts[1].answer.exception(), TimeoutError)

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from freshet import Format, Table, decode, encode
+from freshet import Format, Grid, Table, decode, encode
 from freshet.arrays import as_ids
 
 VECTORS = json.loads((Path(__file__).parents[3] / "api/testdata/vectors.json").read_text())
@@ -25,6 +25,19 @@ def test_conversion_is_bit_equal_to_go(format):
         else:
             with pytest.raises(ValueError, match="row 1 has a weight that is NaN, infinite or too large"):
                 encode(format, matrix)
+
+
+@pytest.mark.parametrize("format", [Format.FP32, Format.FP16, Format.BF16])
+def test_rounding_to_a_grid_is_bit_equal_to_go(format):
+    for vector in VECTORS["grids"]:
+        grid, ids = Grid(vector["step"], vector["finer_share"]), [5, int(vector["id"])]
+        weights = np.frombuffer(bytes.fromhex(vector["weights"]), "<f4")
+        matrix = np.stack([np.ones_like(weights), weights])
+        if expected := vector["encoded"].get(format.name.lower()):
+            assert grid.encode(format, ids, matrix)[1].tobytes().hex() == expected, vector["name"]
+        else:
+            with pytest.raises(ValueError, match="row 1 has a weight that is NaN, infinite or too large"):
+                grid.encode(format, ids, matrix)
 
 
 def test_rows_are_placed_as_in_go():

@@ -12,14 +12,20 @@ import torch
 from torch import nn
 
 import freshet.torch
+from freshet import Format, Grid
 from freshet.local import Cluster
 
 NAMES = ["by_row", "by_table", "copied", "first_sharer", "second_sharer"]
+#: One whose changes the tracker reports, and one whose rows are compared.
+ROUNDED, GRID = ["by_row", "second_sharer"], Grid(2**-9)
 
 
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "format": "fp32", "dimension": 8} for name in NAMES]
+    for table in tables:
+        if table["name"] in ROUNDED:
+            table["precision"] = GRID.step
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
         yield cluster
 
@@ -39,7 +45,8 @@ def test_hosts_serve_the_newest_rows_of_every_shard(cluster, reader, eventually,
 
     def check():
         for name in tables:
-            assert np.array_equal(reader.lookup(name, range(len(trained[name]))).weights(), trained[name]), name
+            ids, grid = range(len(trained[name])), GRID if name in ROUNDED else Grid()
+            assert np.array_equal(reader.lookup(name, ids).values, grid.encode(Format.FP32, ids, trained[name])), name
         freshet.torch.load_dense(reader, "tower", tower)
         assert torch.equal(tower.weight, trained["tower"]["weight"])
 

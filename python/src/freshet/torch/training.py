@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 
 from freshet.changes import Changes
-from freshet.mirror import Mirror
+from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
 from freshet.torch.sources import Matrix, track_layers
 
@@ -24,12 +24,16 @@ def attach(
     every: float = 1,
     dense_every: float = 10,
     initial: bool = True,
+    on_published: OnPublished | None = None,
 ) -> "OptimizerMirror":
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
     An nn.Embedding or nn.EmbeddingBag gives a row for each index, at most once in every seconds. Any module can be
     listed under a dense table, and gives its weights outside embeddings at most once in dense_every seconds.
     All rows are published at the start, unless initial is false because the cluster already has them.
+
+    Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
+    thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
     """
     tables, embeddings = [], []
     for name, module in modules.items():
@@ -45,7 +49,9 @@ def attach(
     for module, changes in embeddings:
         if initial and not module.sparse:
             changes.suspect_all()  # so that the first comparison has something to compare with
-    mirror = OptimizerMirror(publisher, tables, every=every, dense_every=dense_every, initial=initial)
+    mirror = OptimizerMirror(
+        publisher, tables, every=every, dense_every=dense_every, initial=initial, on_published=on_published
+    )
     mirror._follow(listed, embeddings)
     return mirror
 
