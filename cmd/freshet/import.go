@@ -17,6 +17,7 @@ type importCommand struct {
 	Others snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
 	Writer string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
 	Rate   string            `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
+	Exact  bool              `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
 	DryRun bool              `help:"Check the files and count the rows, and publish nothing."`
 }
 
@@ -39,7 +40,8 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	defer origin.Close()
 	progress, stop := showProgress()
 	job := snapshot.Import{
-		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, BytesPerSecond: float64(rate) / 8, Progress: progress,
+		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
+		BytesPerSecond: float64(rate) / 8, Progress: progress,
 	}
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))

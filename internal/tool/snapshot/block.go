@@ -71,23 +71,29 @@ func (b *block) chunks() (all []chunk) {
 	return all
 }
 
-// read returns the rows in the table's format, if they can be published.
-func (c chunk) read() (rows client.Batch, err error) {
+// fileRows is a chunk that has been read.
+type fileRows struct {
+	chunk
+	IDs []uint64
+	// Values has the rows in the table's format, and stored as the file has them. They may be one slice.
+	Values, stored []byte
+}
+
+// read returns the rows, if they can be published.
+func (c chunk) read() (rows fileRows, err error) {
 	file, err := c.source.open()
 	if err != nil {
 		return rows, err
 	}
 	defer file.Close()
-	rows.Table = c.table.Name
-	if rows.Values, err = c.readValues(file); err != nil {
+	rows.chunk = c
+	if rows.stored, err = c.readValues(file); err != nil {
 		return rows, err
 	}
 	if rows.IDs, err = c.readIDs(file); err != nil {
 		return rows, err
 	}
-	if c.format != c.table.Format {
-		rows.Values = c.convert(rows.Values)
-	}
+	rows.Values = rows.onGrid(client.Grid{})
 	err = weight.Check(row.Format(c.table.Format), c.table.Dimension, rows.Values)
 	if bad, ok := errors.AsType[*weight.NotFiniteError](err); ok {
 		err = fmt.Errorf("%s: as %s, weight %d of id %d is %v: only finite weights can be published", c.weights.Name, c.table.Format, bad.Weight, rows.IDs[bad.Row], bad.Value)
@@ -123,15 +129,4 @@ func (c chunk) readIDs(file io.ReaderAt) ([]uint64, error) {
 		}
 	}
 	return ids, err
-}
-
-// convert rounds as a trainer's client does, so a row that a trainer published does not differ.
-func (c chunk) convert(values []byte) (converted []byte) {
-	var weights []float32
-	converted = make([]byte, 0, int(c.count)*c.table.Width())
-	for value := range slices.Chunk(values, int(c.width)) {
-		weights = client.Decode(weights[:0], c.format, value)
-		converted = client.Encode(converted, c.table.Format, weights)
-	}
-	return converted
 }

@@ -70,7 +70,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 }
 
 // eachChunk reads every row, several chunks at a time. Each file is shown to opening first.
-func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening func(*source) error, visit func(context.Context, client.Table, client.Batch) error) error {
+func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening func(*source) error, visit func(context.Context, fileRows) error) error {
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.SetLimit(workers)
 	run := func(s *source, task func() error) {
@@ -92,7 +92,7 @@ func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening fu
 			run(part.source, func() error {
 				rows, err := part.read()
 				if err == nil {
-					err = visit(running, part.table, rows)
+					err = visit(running, rows)
 				}
 				progress.add(float64(part.count*part.width)/float64(c.bytes), len(rows.IDs), len(rows.Values))
 				return err
@@ -120,8 +120,8 @@ func inTurns(sources []*source) (all []chunk) {
 // check finds whatever would stop an import part way, and fills the census.
 func (c *contents) check(ctx context.Context, ids *census, progress *Progress) error {
 	progress.begin("checking the files")
-	if err := c.eachChunk(ctx, progress, (*source).verify, func(_ context.Context, table client.Table, rows client.Batch) error {
-		return ids.add(table, rows.IDs)
+	if err := c.eachChunk(ctx, progress, (*source).verify, func(_ context.Context, rows fileRows) error {
+		return ids.add(rows.table, rows.IDs)
 	}); err != nil {
 		return err
 	}

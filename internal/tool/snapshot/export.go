@@ -134,6 +134,9 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 func writePiece(w io.Writer, table client.Table, piece Piece, pages []*freshetv1.ListResponse) error {
 	description, _ := json.Marshal(piece) // strings and integers cannot fail
 	header := safetensors.Header{Metadata: map[string]string{pieceKey: string(description)}}
+	if table.Precision != client.PrecisionExact {
+		header.Metadata[roundedKey] = "true"
+	}
 	var data, values [][]byte
 	add := func(name, kind string, shape []int64, parts ...[]byte) {
 		tensor, sum := safetensors.Tensor{Name: table.Name + "." + name, Type: kind, Shape: shape}, xxh3.New()

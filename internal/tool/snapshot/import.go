@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -33,6 +32,8 @@ type Import struct {
 	// Renames gives tensors other names.
 	Renames map[string]string
 	Others  Others
+	// Exact publishes weights as they are in the table's format, whatever its grid.
+	Exact bool
 	// BytesPerSecond limits what is published, unless it is zero.
 	BytesPerSecond float64
 	Progress       *Progress
@@ -99,21 +100,21 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	})
 }
 
-func (m *importer) loadChunk(ctx context.Context, table client.Table, rows client.Batch) error {
+func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
+	table := rows.table
 	live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, table.Name, ids)
 	}, rows.IDs)
 	if err != nil {
 		return err
 	}
-	// The rows that differ are moved to the front, over those already passed.
-	differing, added := client.Batch{Table: table.Name, IDs: rows.IDs[:0], Values: rows.Values[:0]}, 0
-	width := len(rows.Values) / len(rows.IDs)
-	for i, id := range rows.IDs {
-		if value := rows.Values[i*width:][:width]; !bytes.Equal(value, live[i].Value) {
-			differing.IDs, differing.Values = append(differing.IDs, id), append(differing.Values, value...)
-		}
-		if live[i].Value == nil {
+	grid, err := m.gridFor(ctx, rows.chunk)
+	if err != nil {
+		return err
+	}
+	differing, added := rows.differing(live, grid), 0
+	for _, published := range live {
+		if published.Value == nil {
 			added++
 		}
 	}
@@ -139,7 +140,7 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 		})
 		if deleting {
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
-			err = m.publish(ctx, client.Batch{Table: s.table.Name, Deletes: others})
+			err = m.publish(ctx, client.Batch{Table: s.table.Name, Deletes: others, Bulk: true})
 		} else {
 			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
 		}

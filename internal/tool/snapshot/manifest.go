@@ -21,6 +21,8 @@ const (
 	// The keys of an exported file's metadata.
 	pieceKey    = "freshet.piece"
 	checksumKey = "freshet.xxh3." // and a tensor's name
+	// roundedKey is present if the table's precision was not exact.
+	roundedKey = "freshet.rounded"
 )
 
 // Manifest is written last, and so marks a snapshot as whole.
