@@ -25,6 +25,7 @@ type Decoder struct {
 	grids   gridList
 
 	all, some words
+	midpoints midpoints
 	places    places
 	parts     parts
 }
@@ -51,7 +52,6 @@ func (d *Decoder) Start(stack *bitstack.Reader, t row.Table, rows, withBase int)
 		d.grids.pop(stack, rows)
 	}
 	d.state = ans.PopState(stack)
-	d.all.resize(t.Dimension())
 }
 
 func listsPlaces(form uint64) bool { return form%withGrids >= uint64(shapes) }
@@ -70,48 +70,69 @@ func (d *Decoder) Pop(value, base []byte) {
 	if d.table.Format() == row.Int8 {
 		d.popTrailer(value, base)
 	}
+	d.all.resize(d.table.Dimension())
 	d.lattice.load(&d.all, base, value)
-	g := exact
 	if d.gridded != nil {
-		g = d.grids.next(d.gridded, d.all.bases)
+		d.lattice.narrow(value, d.popOnGrid(d.gridded))
+	} else {
+		d.lattice.narrow(value, d.popWords(d.nextChoice(exact)))
 	}
-	if g != exact {
-		d.gridded.contract(d.all.bases, g)
-	}
-	words := d.popWords(g)
-	if g != exact {
-		d.gridded.expand(words, g)
-	}
-	d.lattice.narrow(value, words)
 }
 
-// popWords returns the words of the next row, whose base has been loaded on its grid.
-func (d *Decoder) popWords(g grid) []uint32 {
+// nextChoice returns how the next row was pushed, given its grid.
+func (d *Decoder) nextChoice(g grid) choice {
 	form := d.columns[formColumn][d.rows]
 	onGrid := d.columns[scaleColumn][d.rows] - uint64(g.octaves())
-	m := model{shape: shape(form % uint64(shapes)), scale: scale(min(onGrid, uint64(d.lattice.maxScale())))}
 	d.rows++
-	if !listsPlaces(form) {
-		d.popWeights(m, &d.all)
+	m := model{shape: shape(form % uint64(shapes)), scale: scale(min(onGrid, uint64(d.lattice.maxScale())))}
+	return choice{model: m, sparse: listsPlaces(form)}
+}
+
+// popOnGrid returns the words of the next row of a run that has a list of grids.
+func (d *Decoder) popOnGrid(f *floats) []uint32 {
+	g, changed := d.grids.next(f, d.all.bases)
+	c := d.nextChoice(g)
+	if g == exact {
+		return d.popWords(c)
+	}
+	d.midpoints.places = d.midpoints.places[:0]
+	if changed {
+		d.midpoints.find(f.gridRuler(g), d.all.bases)
+	}
+	f.contract(d.all.bases, g)
+	if len(d.midpoints.places) > 0 {
+		d.midpoints.takeFrom(f.gridRuler(g), &d.all)
+		s, tables := f.midpointCode(c)
+		d.popSteps(&d.midpoints.words, s, tables)
+	}
+	values := d.midpoints.putBack(d.popWords(c))
+	f.expand(values, g)
+	return values
+}
+
+// popWords returns the values that follow the bases in d.all.
+func (d *Decoder) popWords(c choice) []uint32 {
+	if !c.sparse {
+		d.popSteps(&d.all, c.scale, d.lattice.tables(c.model))
 		return d.all.values
 	}
-	count := min(d.columns[countColumn][d.lists], uint64(d.table.Dimension()))
+	count := min(d.columns[countColumn][d.lists], uint64(len(d.all.bases)))
 	d.lists++
-	d.places = d.places.pop(d.stack, int(count), d.table.Dimension())
+	d.places = d.places.pop(d.stack, int(count), len(d.all.bases))
 	d.some.resize(len(d.places))
 	d.places.gather(d.some.bases, d.all.bases)
-	d.popWeights(m, &d.some)
+	d.popSteps(&d.some, c.scale, d.lattice.tables(c.model))
 	for i, place := range d.places {
 		d.all.bases[place] = d.some.values[i]
 	}
 	return d.all.bases
 }
 
-func (d *Decoder) popWeights(m model, w *words) {
+func (d *Decoder) popSteps(w *words, s scale, tables *ans.Tables) {
 	d.parts.resize(len(w.bases))
-	d.lattice.contexts(m.scale, w, &d.parts)
-	d.state.Decode(d.stack, d.lattice.tables(m), d.parts.contexts, d.parts.steps)
-	d.lattice.join(m.scale, w, &d.parts, d.stack)
+	d.lattice.contexts(s, w, &d.parts)
+	d.state.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
+	d.lattice.join(s, w, &d.parts, d.stack)
 }
 
 func (d *Decoder) popTrailer(value, base []byte) {

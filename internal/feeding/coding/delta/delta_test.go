@@ -82,9 +82,9 @@ func roundTrip(t *testing.T, table row.Table, c choice, g grid, base, value []by
 // Each value is on the grid and its base is arbitrary, so it also pins how a base is rounded and its grid found.
 func TestEveryGridWritesTheSameBitsEverywhere(t *testing.T) {
 	for format, want := range map[row.Format]uint64{
-		row.FP32: 0x3ea59bc33d56bdf5,
-		row.FP16: 0x0f6263c98846a875,
-		row.BF16: 0xae3eb2800bfc9080,
+		row.FP32: 0xede0b6eef4cdf4ff,
+		row.FP16: 0x005454a3d38d9fb6,
+		row.BF16: 0xe26b47750a19c58e,
 	} {
 		f, table := lattices[format].(*floats), row.NewTable("items", format, 43)
 		random, hash := rand.New(rand.NewPCG(1, 2)), xxh3.New()

@@ -42,7 +42,8 @@ type Encoder struct {
 
 	// grid is that of the row being pushed. All words and scales are measured on it.
 	grid      grid
-	all, some words  // the row, and its weights that moved
+	all, some words // the row, and its weights that moved
+	midpoints midpoints
 	rounded   []byte // its base, on its grid
 	places    places
 	parts     parts
@@ -67,7 +68,6 @@ func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
-	e.all.resize(t.Dimension())
 	e.scratch = resize(e.scratch, t.Dimension())
 }
 
@@ -92,27 +92,37 @@ func (e *Encoder) Push(base, value []byte) bool {
 }
 
 func (e *Encoder) load(base, value []byte) {
+	e.all.resize(e.table.Dimension())
+	e.midpoints.places = e.midpoints.places[:0]
 	e.lattice.load(&e.all, base, value)
 	e.lattice.widen(e.all.values, value)
 	e.parted, e.grid = parting{}, exact
 }
 
-// moveToGrid rewrites the loaded row on a grid that its value lies on. It returns the base rounded to that grid.
+// moveToGrid rewrites the loaded row on a grid that its value lies on. It returns
+// the base rounded to that grid, with its midpoints as if they had not moved.
 func (e *Encoder) moveToGrid(f *floats, g grid, base []byte) (rounded []byte) {
 	e.grid = g
 	if g == exact {
 		return base
 	}
 	baseIsFiner := f.coarsestGrid(e.all.bases) < g
+	if baseIsFiner {
+		e.midpoints.find(f.gridRuler(g), e.all.bases)
+	}
 	f.contract(e.all.bases, g)
 	f.contract(e.all.values, g)
 	if !baseIsFiner {
 		return base
 	}
 	e.some.bases = append(e.some.bases[:0], e.all.bases...)
+	for _, place := range e.midpoints.places {
+		e.some.bases[place] = e.all.values[place]
+	}
 	f.expand(e.some.bases, g)
 	e.rounded = resize(e.rounded, len(base))
 	f.narrow(e.rounded, e.some.bases)
+	e.midpoints.takeFrom(f.gridRuler(g), &e.all)
 	return e.rounded
 }
 
@@ -129,12 +139,20 @@ func (e *Encoder) pushWeights(c choice) {
 	if c.sparse {
 		w = &e.some
 	}
-	e.split(w, c.scale)
-	e.lattice.pushOffsets(c.scale, w, &e.parts, e.stack)
-	e.state.Encode(e.stack, e.lattice.tables(c.model), e.parts.contexts, e.parts.steps, e.scratch)
+	e.pushSteps(w, c.scale, e.lattice.tables(c.model))
 	if c.sparse {
 		e.places.push(e.stack, len(e.all.bases))
 	}
+	if len(e.midpoints.places) > 0 {
+		s, tables := e.lattice.(*floats).midpointCode(c)
+		e.pushSteps(&e.midpoints.words, s, tables)
+	}
+}
+
+func (e *Encoder) pushSteps(w *words, s scale, tables *ans.Tables) {
+	e.split(w, s)
+	e.lattice.pushOffsets(s, w, &e.parts, e.stack)
+	e.state.Encode(e.stack, tables, e.parts.contexts, e.parts.steps, e.scratch)
 }
 
 // describeBits is about what a row's entries in the columns cost.
@@ -186,6 +204,7 @@ func (e *Encoder) Finish() {
 }
 
 func (e *Encoder) pushGrids(f *floats) {
+	e.all.resize(e.table.Dimension())
 	for _, r := range slices.Backward(e.pushed) {
 		f.load(&e.all, r.base, nil)
 		e.grids.add(r.grid, f.gridOf(e.all.bases))

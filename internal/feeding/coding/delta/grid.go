@@ -113,10 +113,10 @@ func (g grid) perUnit() float64 { return math.Float64frombits(uint64(1023-g) << 
 // Otherwise a row in which a few weights moved by one unit would seem to have heavy tails.
 func (g grid) beforeRounding(sizes, squares float64, count int) (float64, float64) {
 	sizes, squares = sizes*g.perUnit(), squares*g.perUnit()*g.perUnit()
-	deviation := sizes / (float64(count) * meanSize)
-	if deviation == 0 {
+	if sizes == 0 {
 		return 0, 0
 	}
+	deviation := sizes / (float64(count) * meanSize)
 	variance := deviation * deviation
 	return sizes, squares * variance / (variance + roundingSquare(deviation))
 }

@@ -67,14 +67,15 @@ func (l *gridList) pop(stack *bitstack.Reader, rows int) {
 	}
 }
 
-// next returns the grid of the next row, given its base. Whatever was popped, it is one of the format's.
-func (l *gridList) next(f *floats, base []uint32) grid {
-	changed := l.changed[l.rows] != 0
+// next returns the grid of the next row, given its base, and whether that is on another.
+// Whatever was popped, the grid is one of the format's.
+func (l *gridList) next(f *floats, base []uint32) (g grid, changed bool) {
+	changed = l.changed[l.rows] != 0
 	l.rows++
 	if !changed {
-		return f.gridOf(base)
+		return f.gridOf(base), false
 	}
 	named := l.named[l.names]
 	l.names++
-	return grid(min(named, uint64(f.maxGrid())))
+	return grid(min(named, uint64(f.maxGrid()))), true
 }
