@@ -53,7 +53,7 @@ func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 	case a.running.done() && len(s.transfers) == 0 && s.feed.Frontier() >= a.running.unseen:
 		a.running = nil
 		return &wire.Message{Body: &wire.Message_Audited{Audited: &wire.Audited{}}}
-	case a.running.canAsk() && a.running.unanswered == 0:
+	case a.running.canAsk() && len(a.running.unanswered) == 0:
 		digests := a.running.ask(s.feed, pace)
 		a.owed += proto.Size(digests)
 		return &wire.Message{Body: &wire.Message_Digests{Digests: digests}}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
@@ -29,8 +30,9 @@ const (
 type comparison struct {
 	scope
 	// todo is a stack, so that narrow ranges go first and it stays small.
-	todo       []stretch
-	unanswered int
+	todo []stretch
+	// unanswered is the Digests that are on their way, oldest first.
+	unanswered []*wire.Digests
 	// unseen is the newest of the waiting rows whose old value an audit could
 	// not check, having no base. The audit is over only when they have been replaced.
 	unseen row.Version
@@ -52,9 +54,9 @@ func newComparison(rows *rowset.Set, within scope) *comparison {
 	return c
 }
 
-func (c *comparison) done() bool { return len(c.todo) == 0 && c.unanswered == 0 }
+func (c *comparison) done() bool { return len(c.todo) == 0 && len(c.unanswered) == 0 }
 
-func (c *comparison) canAsk() bool { return len(c.todo) > 0 && c.unanswered < maxUnanswered }
+func (c *comparison) canAsk() bool { return len(c.todo) > 0 && len(c.unanswered) < maxUnanswered }
 
 // ask returns the digests of the next ranges.
 func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
@@ -83,7 +85,7 @@ func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 			c.todo = c.todo[:len(c.todo)-1]
 		}
 	}
-	c.unanswered++
+	c.unanswered = append(c.unanswered, digests)
 	return digests
 }
 
@@ -119,10 +121,10 @@ type findings struct {
 func (c *comparison) answer(now time.Duration, f *Feed, table *rowset.Table, reply *wire.Differences) (findings, error) {
 	var found findings
 	listing, err := unpackListing(reply)
-	if err != nil || c.unanswered == 0 || len(reply.Split)+len(reply.Listed) > maxRanges {
+	if err != nil || len(c.unanswered) == 0 || !answers(reply, c.unanswered[0]) {
 		return found, errMalformed
 	}
-	c.unanswered--
+	c.unanswered = slices.Delete(c.unanswered, 0, 1)
 	for i := len(reply.Split) - 1; i >= 0; i-- { // backward, so that they come off the stack in order
 		first := row.Range{Bits: int(reply.Bits) + splitBits, Prefix: reply.Split[i] << splitBits}
 		if !first.Valid() {
@@ -138,6 +140,24 @@ func (c *comparison) answer(now time.Duration, f *Feed, table *rowset.Table, rep
 		listing = c.reconcile(now, f, table, keys, listing, &found)
 	}
 	return found, nil
+}
+
+// answers reports whether a reply speaks only of the ranges that were asked about, each at most once. A receiver
+// that could name others could split the same ranges for ever, or have a whole table queued for it again and again.
+func answers(reply *wire.Differences, asked *wire.Digests) bool {
+	if reply.Table != asked.Table || reply.Bits != asked.Bits || len(reply.Keys) > listRows*len(reply.Listed) {
+		return false
+	}
+	split, listed := reply.Split, reply.Listed
+	for _, prefix := range asked.Prefixes {
+		switch {
+		case len(split) > 0 && split[0] == prefix:
+			split = split[1:]
+		case len(listed) > 0 && listed[0] == prefix:
+			listed = listed[1:]
+		}
+	}
+	return len(split)+len(listed) == 0
 }
 
 // reconcile walks our rows of a range beside the receiver's, and returns the rest of the listing.

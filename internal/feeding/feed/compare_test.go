@@ -113,3 +113,26 @@ func TestOnlyAnEagerFeedSendsRowsBeforeItsComparisonIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverMayAnswerOnlyWhatItWasAsked(t *testing.T) {
+	for story, spoil := range map[string]func(*wire.Differences){
+		"wider ranges":     func(d *wire.Differences) { d.Bits, d.Split = 0, []uint64{0} },
+		"one range twice":  func(d *wire.Differences) { d.Split = []uint64{0, 0} },
+		"split and listed": func(d *wire.Differences) { d.Listed = []uint64{0} },
+		"too long a listing": func(d *wire.Differences) {
+			d.Split, d.Listed, d.Keys, d.Versions = nil, []uint64{0}, make([]uint64, listRows+1), make([]int64, listRows+1)
+		},
+	} {
+		p := newDeltaPair(t)
+		p.train(p.from, 0, 1, 0.1)
+		sender := p.feed.Open(0, &wire.Subscribe{})
+		var asked *wire.Digests
+		for asked == nil {
+			asked = sender.Next(0, Pace{Bytes: 6 << 10}, new(Scratch), nil)[0].GetDigests()
+		}
+		reply := &wire.Differences{Table: asked.Table, Bits: asked.Bits, Split: []uint64{0}}
+		if spoil(reply); sender.HandleDifferences(0, reply) == nil {
+			t.Errorf("a reply with %s was taken", story)
+		}
+	}
+}

@@ -189,8 +189,11 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	f.enter(now, lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
 }
 
+// noteAhead remembers no more rows than the feed has room for, since only the receiver says that they exist.
+// One that is left out may be coded against the wrong base. That block fails its checksum, and costs a new session.
 func (f *Feed) noteAhead(name rowName, version row.Version) {
-	if !f.delta {
+	const alwaysRoomFor = 1 << 16
+	if !f.delta || len(f.ahead) >= alwaysRoomFor && !f.hasRoom(len(f.ahead)) {
 		return
 	}
 	if f.ahead == nil {

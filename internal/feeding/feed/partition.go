@@ -122,13 +122,18 @@ func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {
 // DropTombstones forgets the tombstones of a key range, up to a version that
 // must be at or below the durable frontier.
 //
-// It spares those that a receiver in session still needs. One that is away
-// will find itself below the horizon, and compare all its rows.
+// It spares those that a receiver in session still needs, but not without limit, or one that never
+// moved its frontier would keep them all for ever. Past the limit such a session is [Sender.Outrun].
+// Like a receiver that was away, it will then find itself below the horizon, and compare all its rows.
 func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row.Version) {
+	needed := upTo
 	for _, feed := range p.feeds {
 		if feed.sender != nil {
-			upTo = min(upTo, feed.sender.promised)
+			needed = min(needed, feed.sender.promised)
 		}
+	}
+	if needed < upTo && !mostlyTombstones(table, keys, upTo) {
+		upTo = needed
 	}
 	for slot := range table.Scan(keys.Keys()) {
 		r := table.Row(slot)
@@ -143,6 +148,20 @@ func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row
 		p.Rows.Horizon = max(p.Rows.Horizon, r.Version)
 		table.Remove(slot)
 	}
+}
+
+// mostlyTombstones reports whether the tombstones up to a version outnumber all else in a range of keys, and are more than a few.
+func mostlyTombstones(table *rowset.Table, keys row.Range, upTo row.Version) bool {
+	const few = 1024
+	old, others := 0, 0
+	for slot := range table.Scan(keys.Keys()) {
+		if r := table.Row(slot); r.Deleted() && r.Version <= upTo {
+			old++
+		} else {
+			others++
+		}
+	}
+	return old > max(others, few)
 }
 
 // Close frees the rows and ends every feed.

@@ -12,6 +12,10 @@ import (
 // cold rows until their deadlines. So the host asks for them now, by way of the relay
 // that imports. That changes the order of rows and nothing else.
 
+// hurriesPerTarget limits what hosts can make a relay send over a budgeted link.
+// Little is lost by waiting, since each Hurry also covers the rows of the next fiftieth of a target.
+const hurriesPerTarget = 100
+
 // hurrying is a relay's or host's wish for a frontier.
 type hurrying struct {
 	// awaited is the time that some host needs the frontier to pass, or zero.
@@ -30,8 +34,8 @@ func (c *Copy) tickHurry(now time.Duration) {
 		}
 	}
 	for _, in := range c.inbound {
-		if in.hurried < c.awaited && c.asOf() < c.awaited && (host || !in.peer.local()) {
-			in.hurried = c.awaited
+		if in.hurried < c.awaited && c.asOf() < c.awaited && (host || !in.peer.local()) && now >= in.nextHurry {
+			in.hurried, in.nextHurry = c.awaited, now+c.options.Target/hurriesPerTarget
 			in.post(&wire.Message{Body: &wire.Message_Hurry{Hurry: &wire.Hurry{}}})
 		}
 	}

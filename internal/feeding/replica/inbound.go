@@ -19,6 +19,8 @@ type inbound struct {
 	receiver *feed.Receiver
 	// hurried is the last awaited time that the sender was told of.
 	hurried time.Duration
+	// nextHurry is the earliest that it may be told of another.
+	nextHurry time.Duration
 }
 
 func (c *Copy) inboundFrom(peer *Peer) *inbound {
@@ -150,11 +152,7 @@ func (c *Copy) dropShunned() {
 
 // advanced follows each Progress, before the lock is released.
 func (c *Copy) advanced(now time.Duration, in *inbound) {
-	for _, out := range slices.Clone(c.outbound) {
-		if out.sender.Outrun() {
-			c.end(out)
-		}
-	}
+	c.endOutrun()
 	if in.receiver.Restored {
 		c.syncedWith(in.peer.remote.Name)
 	}

@@ -129,6 +129,15 @@ func (c *Copy) endOutbound() {
 	}
 }
 
+// endOutrun ends the sessions whose receivers need tombstones that this copy no longer has.
+func (c *Copy) endOutrun() {
+	for _, out := range slices.Clone(c.outbound) {
+		if out.sender.Outrun() {
+			c.end(out)
+		}
+	}
+}
+
 func (c *Copy) handleAsSender(now time.Duration, out *outbound, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Unsubscribe:

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
@@ -105,7 +103,7 @@ func (p *Peer) silence(now time.Duration) time.Duration { return now - time.Dura
 // Receive takes in a frame. After an error, close the connection.
 func (p *Peer) Receive(now time.Duration, encoded []byte) error {
 	var frame wire.Frame
-	if err := proto.Unmarshal(encoded, &frame); err != nil {
+	if err := p.decodeFrame(encoded, &frame); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", p.remote.Name, err)
 	}
 	if max(frame.Echo, frame.Backing.GetPing()) > p.pingAt(now) {

@@ -13,6 +13,10 @@ import (
 // notice is how long a node ignores a peer that it does not list, while the others of that site make room.
 const notice = time.Second
 
+// mostGrowth is how many times its own count a node believes of a peer. Each sender is set
+// some of every budget aside, so one relay that claimed millions would stop all the origin's links.
+const mostGrowth = 3
+
 // senders is guarded by the node's lock.
 type senders struct {
 	listed map[string][]string // by site
@@ -29,9 +33,10 @@ func (n *Node) SetSenders(bySite map[string][]string) {
 
 // Senders returns how many nodes may be spending the budgets of this node's site.
 func (n *Node) Senders() int {
-	most := n.sendersIn(n.options.Self.Site)
+	known := n.sendersIn(n.options.Self.Site)
+	most := known
 	for _, p := range n.connected() {
-		most = max(most, p.senders.Load())
+		most = max(most, min(p.senders.Load(), known*mostGrowth))
 	}
 	return int(most)
 }

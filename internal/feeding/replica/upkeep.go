@@ -67,6 +67,7 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 		return
 	}
 	c.partition.DropTombstones(table, keys, upTo)
+	c.endOutrun()
 }
 
 // versionOlderThan returns a version that was published at least some time ago.

@@ -18,10 +18,28 @@ import (
 // batch is about how many bytes one system call moves.
 const batch = 64 << 10
 
+// keptFrame is the largest buffer that a connection keeps between frames.
+const keptFrame = 4 * batch
+
+// MaxHosts is the most hosts that a relay feeds at once. A region's hosts may share one
+// certificate, so nothing else limits how many names its holder can connect under.
+const MaxHosts = 8192
+
+var errTooManyHosts = fmt.Errorf("this relay already feeds %d hosts; add relays to the region, or find what connects under so many names", MaxHosts)
+
 // peerKey is a node's identity across its restarts. Each has one session at a time.
 type peerKey struct {
 	role                replica.Role // so that a host, which names itself, cannot end a relay's session
 	name, site, address string
+}
+
+// keyOf tells hosts apart by their addresses too, since nothing makes their names unique. Other nodes' certificates do.
+func keyOf(remote replica.Identity) peerKey {
+	key := peerKey{role: remote.Role, name: remote.Name, site: remote.Site}
+	if remote.Role == replica.Host {
+		key.address = remote.Address
+	}
+	return key
 }
 
 // session moves frames between a socket and a peer.
@@ -36,7 +54,12 @@ type session struct {
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
-	defer x.register(peerKey{remote.Role, remote.Name, remote.Site, remote.Address}, s)()
+	unregister, err := x.register(keyOf(remote), s)
+	if err != nil {
+		x.logRefusal(socket.conn, remote, err)
+		return
+	}
+	defer unregister()
 
 	s.peer = x.connect(remote, func() { signal(s.wake) })
 	defer s.peer.Close()
@@ -57,9 +80,13 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 }
 
 // register makes s the peer's session. It ends any earlier one, which the peer has given up on.
-func (x *Exchange) register(at peerKey, s *session) (unregister func()) {
+func (x *Exchange) register(at peerKey, s *session) (unregister func(), err error) {
 	x.mu.Lock()
 	earlier := x.sessions[at]
+	if earlier == nil && at.role == replica.Host && len(x.sessions) >= MaxHosts {
+		x.mu.Unlock()
+		return nil, errTooManyHosts
+	}
 	x.sessions[at] = s
 	x.mu.Unlock()
 	if earlier != nil {
@@ -73,7 +100,7 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func()) {
 			delete(x.sessions, at)
 		}
 		close(s.ended)
-	}
+	}, nil
 }
 
 // readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.
@@ -94,6 +121,9 @@ func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
 		}
 		if err := deliver(frame); err != nil {
 			return err
+		}
+		if cap(frame) > keptFrame {
+			frame = nil
 		}
 	}
 }

@@ -1,18 +1,23 @@
 package status
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
 // rememberLost is how long a host that has gone counts as missing. Hosts are
 // listed nowhere, so after that it is taken to have been retired.
 const rememberLost = 10 * time.Minute
+
+// maxRoster bounds a roster, since a host may go by any number of names. It is more than can be connected at once.
+const maxRoster = 2 * link.MaxHosts
 
 // roster is a relay's hosts, by name.
 type roster map[string]*member
@@ -32,12 +37,21 @@ func (r roster) hear(at time.Duration, name, address string, said *report.Host) 
 		said.CountedBy = old.report.CountedBy
 	}
 	if said.ShardIndex < said.ShardCount {
+		said.Refusal, said.Trouble = abridge(said.Refusal), abridge(said.Trouble)
 		r[name] = &member{address: address, report: said, heard: at}
 	}
 }
 
+// forgetLost forgets the hosts that have long been gone, and those that have been silent longest if there are too many.
 func (r roster) forgetLost(now time.Duration) {
 	maps.DeleteFunc(r, func(_ string, m *member) bool { return now-m.heard > rememberLost })
+	if len(r) <= maxRoster {
+		return
+	}
+	names := slices.SortedFunc(maps.Keys(r), func(a, b string) int { return cmp.Compare(r[b].heard, r[a].heard) })
+	for _, name := range names[maxRoster:] {
+		delete(r, name)
+	}
 }
 
 // list returns the hosts that are reporting, for clients to find.

@@ -99,3 +99,18 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptyTablesAreShedOnLoading(t *testing.T) {
+	set := New()
+	defer set.Close()
+	set.Table(row.NewTable("planted", row.FP32, 4))
+	set.Table(row.NewTable("dropped", row.FP32, 4)).Dropped = 7
+	loaded, err := Load(bytes.NewReader(save(t, set)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loaded.Close()
+	if tables := loaded.Tables(); len(tables) != 1 || tables[0].Dropped != 7 {
+		t.Errorf("%d tables were loaded, want only the one that was dropped", len(tables))
+	}
+}
