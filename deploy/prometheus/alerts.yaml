@@ -114,7 +114,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk or follow their configuration."
+          summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk, cannot follow their configuration, or are evicting a client."
           runbook: docs/runbook.md#freshetnodetrouble
 
       - alert: FreshetFeedMemoryFull

@@ -192,7 +192,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: eu, job: freshet-host}
             exp_annotations:
-              summary: "In eu, 1 of the nodes cannot write their disk or follow their configuration."
+              summary: "In eu, 1 of the nodes cannot write their disk, cannot follow their configuration, or are evicting a client."
               runbook: docs/runbook.md#freshetnodetrouble
       - {alertname: FreshetRowsMended, eval_time: 1m}
       - alertname: FreshetRowsMended

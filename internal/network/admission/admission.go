@@ -1,15 +1,15 @@
-// Package admission makes overload cost a host some lookups, and not its life.
+// Package admission makes overload cost a node some calls, and not its life.
 //
 // A lookup can pile up in two places: waiting for a core, where it delays the
 // feeds until the relays drop the host, and as an answer that waits for the
 // network, where it takes memory. gRPC bounds neither, and tells a handler of
 // neither. A call that would add to either pile is refused with RESOURCE_EXHAUSTED.
+//
+// What a client can hold by doing nothing, on any node, is bounded by a [Pool].
 package admission
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -17,10 +17,25 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// Client is one connection. A call's is the AuthInfo of its peer.
+type Client interface {
+	// Evict closes the connection, because it has more than its part of something.
+	Evict(Excess)
+}
+
+// Excess is what there were too many of when a client was evicted.
+type Excess string
+
+// The things that a client can hoard.
+const (
+	IdleConnections    Excess = "idle connections"
+	UnfinishedRequests Excess = "unfinished requests"
+	OpenStreams        Excess = "open streams"
+	UnreadAnswers      Excess = "unread answers"
+)
+
 // Limits are what a [Gate] allows.
 type Limits struct {
-	// Calls may have arrived and not been answered.
-	Calls int
 	// QueueRows may be read for other calls between a call's arrival and its turn.
 	// It is a wait measured in work, so a machine that merely stalls refuses nothing.
 	QueueRows int64
@@ -30,7 +45,6 @@ type Limits struct {
 
 // The ways in which a host is overloaded.
 var (
-	ErrCalls  = overloaded("too many lookups are waiting")
 	ErrQueue  = overloaded("the lookup waited too long for a core")
 	ErrUnsent = overloaded("too many answers are waiting for the network")
 )
@@ -44,15 +58,11 @@ type Gate struct {
 	limits Limits
 	read   atomic.Int64 // rows, ever
 	room   room
-
-	mu sync.Mutex
-	// calls holds the open ones, and some that have ended. To be told of each end would cost a goroutine.
-	calls []context.Context
 }
 
 // New returns an open gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: room{free: limits.UnsentBytes, held: map[*peer.Peer]int64{}}}
+	return &Gate{limits: limits, room: room{size: limits.UnsentBytes, free: limits.UnsentBytes, held: map[Client]*account{}}}
 }
 
 // Call is an admitted call, and the context to serve it in. One goroutine uses it.
@@ -80,18 +90,9 @@ func From(ctx context.Context) *Call {
 	return call
 }
 
-// Enter counts a call until its context ends. It comes before the request is read.
-func (g *Gate) Enter(ctx context.Context) (context.Context, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.calls) == min(cap(g.calls), g.limits.Calls) {
-		g.calls = slices.DeleteFunc(g.calls, func(call context.Context) bool { return call.Err() != nil })
-	}
-	if len(g.calls) == g.limits.Calls {
-		return nil, ErrCalls
-	}
-	g.calls = append(g.calls, ctx)
-	return &Call{Context: ctx, gate: g, arrived: g.read.Load()}, nil
+// Enter notes when a call arrived. It comes before the request is read.
+func (g *Gate) Enter(ctx context.Context) context.Context {
+	return &Call{Context: ctx, gate: g, arrived: g.read.Load()}
 }
 
 // Begin comes before the work of an answer, and returns a buffer for it of the given
@@ -101,9 +102,9 @@ func (c *Call) Begin(rows, bytes int) ([]byte, error) {
 	if g.read.Load()-c.arrived > g.limits.QueueRows {
 		return nil, ErrQueue
 	}
-	// gRPC makes one Peer for a connection.
-	client, _ := peer.FromContext(c.Context)
-	if c.Buffer = g.room.take(client, bytes); c.Buffer == nil {
+	from, _ := peer.FromContext(c.Context)
+	c.Buffer = g.room.take(from.AuthInfo.(Client), bytes)
+	if c.Buffer == nil {
 		return nil, ErrUnsent
 	}
 	g.read.Add(int64(rows))

@@ -1,58 +1,58 @@
 package admission
 
 import (
-	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/peer"
 )
 
-var limits = Limits{Calls: 100, QueueRows: 1000, UnsentBytes: 1 << 20}
+var limits = Limits{QueueRows: 1000, UnsentBytes: 1 << 20}
 
-func enter(t *testing.T, g *Gate, client *peer.Peer) *Call {
-	t.Helper()
-	ctx, end := context.WithCancel(peer.NewContext(t.Context(), client))
-	defer end()
-	ctx, err := g.Enter(ctx)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return From(ctx)
+type client struct{ evicted bool }
+
+func (*client) AuthType() string { return "test" }
+func (c *client) Evict(Excess)   { c.evicted = true }
+
+func enter(t *testing.T, g *Gate, from *client) *Call {
+	return From(g.Enter(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: from})))
 }
 
-func TestCallsCountUntilTheyEnd(t *testing.T) {
-	g := New(limits)
-	for range 3 {
-		ctx, end := context.WithCancel(t.Context())
-		for i := range limits.Calls + 1 {
-			if _, err := g.Enter(ctx); errors.Is(err, ErrCalls) != (i == limits.Calls) {
-				t.Fatalf("call %d got %v", i, err)
-			}
-		}
-		end()
+func TestAFullPoolEvictsTheLeastRecentlyUsed(t *testing.T) {
+	var evicted []string
+	pool := NewPool(3, func(name string) { evicted = append(evicted, name) })
+	a, b, c := pool.Add("a"), pool.Add("b"), pool.Add("c")
+	a.Touch()
+	pool.Add("d")
+	b.Touch() // it is gone, so these do nothing
+	b.Release()
+	c.Release()
+	pool.Add("e")
+	if members := pool.Members(); !slices.Equal(members, []string{"a", "d", "e"}) || !slices.Equal(evicted, []string{"b"}) {
+		t.Errorf("the pool has %q, and evicted %q", members, evicted)
 	}
 }
 
 func TestACallBehindTooMuchWorkIsRefused(t *testing.T) {
 	g := New(limits)
-	queue := []*Call{enter(t, g, nil), enter(t, g, nil), enter(t, g, nil)}
+	queue := []*Call{enter(t, g, new(client)), enter(t, g, new(client)), enter(t, g, new(client))}
 	for i, want := range []error{nil, nil, ErrQueue} {
 		if _, err := queue[i].Begin(600, 0); !errors.Is(err, want) {
 			t.Errorf("call %d got %v", i, err)
 		}
 	}
-	if _, err := enter(t, g, nil).Begin(5000, 0); err != nil {
+	if _, err := enter(t, g, new(client)).Begin(5000, 0); err != nil {
 		t.Errorf("a call that did not wait got %v", err)
 	}
 }
 
 // hoard takes buffers until it is refused.
-func hoard(t *testing.T, g *Gate) (buffers []*Buffer) {
-	for client := new(peer.Peer); ; {
-		call := enter(t, g, client)
+func hoard(t *testing.T, g *Gate, from *client) (buffers []*Buffer) {
+	for {
+		call := enter(t, g, from)
 		if _, err := call.Begin(1, 4<<10); err != nil {
 			return buffers
 		}
@@ -62,12 +62,21 @@ func hoard(t *testing.T, g *Gate) (buffers []*Buffer) {
 
 func TestClientsThatDoNotReadLeaveRoomForOthers(t *testing.T) {
 	g := New(limits)
-	var all []*Buffer
-	for _, want := range []int{128, 64, 32, 16, 8, 4, 2, 1, 1, 0} {
-		buffers := hoard(t, g)
-		if all = append(all, buffers...); len(buffers) != want {
-			t.Errorf("a client got %d buffers, want %d", len(buffers), want)
+	all := hoard(t, g, new(client))
+	if len(all) != 128 {
+		t.Errorf("a client by itself got %d buffers, want half of 256", len(all))
+	}
+	var clients []*client
+	for i := range 20 {
+		clients = append(clients, new(client))
+		buffers := hoard(t, g, clients[i])
+		if len(buffers) == 0 || g.Unsent() > limits.UnsentBytes {
+			t.Fatalf("client %d got %d buffers, and %d bytes are out", i, len(buffers), g.Unsent())
 		}
+		all = append(all, buffers...)
+	}
+	if !clients[0].evicted {
+		t.Error("a hoarder's room was lent again, and it keeps its connection")
 	}
 	for _, b := range all {
 		b.Put(nil)
@@ -77,9 +86,27 @@ func TestClientsThatDoNotReadLeaveRoomForOthers(t *testing.T) {
 	}
 }
 
+func TestAmongEqualsOnlyAClientThatHasStalledIsEvicted(t *testing.T) {
+	g := New(limits)
+	clients := make([]client, 257)
+	var buffers []*Buffer
+	for i := range 256 {
+		buffers = append(buffers, g.room.take(&clients[i], 4<<10))
+		g.room.held[&clients[i]].moved += time.Hour // however slowly this test runs
+	}
+	if g.room.take(&clients[256], 4<<10) != nil {
+		t.Error("room was taken from a client that is reading")
+	}
+	g.room.held[&clients[7]].moved -= time.Hour + 2*stalledAfter
+	if g.room.take(&clients[256], 4<<10) == nil || !clients[7].evicted {
+		t.Error("a client that has stalled keeps its room")
+	}
+	runtime.KeepAlive(buffers)
+}
+
 func TestBuffersThatAreDroppedFreeTheirRoom(t *testing.T) {
 	g := New(limits)
-	for _, b := range hoard(t, g)[:50] {
+	for _, b := range hoard(t, g, new(client))[:50] {
 		b.Put(nil)
 	}
 	for deadline := time.Now().Add(time.Minute); g.Unsent() != 0; runtime.GC() {

@@ -1,12 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"math/bits"
 	"runtime"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/peer"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -15,6 +16,12 @@ const (
 	// Buffers come in 1<<stepBits sizes for each power of two.
 	stepBits     = 3
 	collectEvery = time.Second
+	// A client that has taken no answer for stalledAfter is evicted if another needs its room.
+	stalledAfter = time.Second
+	// So is one that holds hoardFactor times what the other would.
+	hoardFactor = 8
+	// A client that holds one part in modestParts of the room, or more, evicts nobody.
+	modestParts = 16
 )
 
 // room lends the buffers of answers. Allocating them would have the collector
@@ -22,13 +29,26 @@ const (
 //
 // A client gets another only while it holds less than is still free. So one that
 // stops reading takes half, the next at most half the rest, and others are still served.
+// But twenty connections would take it all that way. So a client that holds little, and would be
+// refused, first evicts those that have stalled or hold far more than it asks for.
 type room struct {
 	pools [bits.UintSize << stepBits]sync.Pool // by size class
+	size  int64
 
 	mu        sync.Mutex
 	free      int64
-	held      map[*peer.Peer]int64 // none is zero
+	held      map[Client]*account // none is empty
 	collected time.Time
+}
+
+// account is what one client holds.
+type account struct {
+	client Client
+	bytes  int64
+	// moved is when it last took an answer, or began to hold one.
+	moved time.Duration
+	// evicted says that its bytes have been written off.
+	evicted bool
 }
 
 // Buffer holds one answer until it has been sent. It is not cleared between answers.
@@ -40,9 +60,9 @@ type Buffer struct {
 
 // debt is what a client is charged for a Buffer. It is apart, so that it can be repaid once the Buffer is garbage.
 type debt struct {
-	room   *room
-	client *peer.Peer
-	bytes  int64 // zero once repaid
+	room    *room
+	account *account // nil once repaid
+	bytes   int64
 }
 
 // sizeClass rounds a length up by at most an eighth.
@@ -53,9 +73,13 @@ func sizeClass(length int) (class, size int) {
 }
 
 // take returns nil if the client has had its share.
-func (r *room) take(client *peer.Peer, length int) *Buffer {
+func (r *room) take(client Client, length int) *Buffer {
 	class, size := sizeClass(length)
-	if !r.lend(client, int64(size)) {
+	borrower, evicted := r.lend(client, int64(size))
+	for _, hoarder := range evicted {
+		hoarder.Evict(UnreadAnswers)
+	}
+	if borrower == nil {
 		return nil
 	}
 	b, reused := r.pools[class].Get().(*Buffer)
@@ -64,35 +88,75 @@ func (r *room) take(client *peer.Peer, length int) *Buffer {
 		// When a connection breaks, gRPC drops its buffers without putting them back.
 		runtime.AddCleanup(b, (*debt).repay, b.debt)
 	}
-	b.client, b.debt.bytes = client, int64(size)
+	b.account, b.debt.bytes = borrower, int64(size)
 	return b
 }
 
-func (r *room) lend(client *peer.Peer, bytes int64) bool {
+// lend returns the account that it has charged, or nil, and the clients to evict.
+func (r *room) lend(client Client, bytes int64) (borrower *account, evicted []Client) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[client] >= r.free {
-		// Only a collection finds the buffers of broken connections, and a host that refuses makes little garbage.
+	now := clock.Now()
+	borrower = r.held[client]
+	if borrower == nil {
+		borrower = &account{client: client, moved: now}
+	}
+	for borrower.bytes >= r.free {
+		// Only a collection frees the buffers of broken connections, and a host that refuses makes little garbage.
 		if time.Since(r.collected) > collectEvery {
 			r.collected = time.Now()
 			go runtime.GC()
 		}
-		return false
+		hoarder := r.worstHoarder(now, borrower, bytes)
+		if hoarder == nil {
+			return nil, evicted
+		}
+		hoarder.evicted = true
+		r.free += hoarder.bytes
+		delete(r.held, hoarder.client)
+		evicted = append(evicted, hoarder.client)
 	}
-	r.held[client] += bytes
+	r.held[client] = borrower
+	borrower.bytes += bytes
 	r.free -= bytes
-	return true
+	return borrower, evicted
+}
+
+// worstHoarder returns whom to evict so that a client can borrow, or nil.
+func (r *room) worstHoarder(now time.Duration, borrower *account, bytes int64) *account {
+	if borrower.bytes >= r.size/modestParts {
+		return nil
+	}
+	var slowest, largest *account
+	for _, other := range r.held {
+		if other == borrower {
+			continue
+		}
+		if now-other.moved > stalledAfter && (slowest == nil || other.moved < slowest.moved) {
+			slowest = other
+		}
+		if other.bytes > hoardFactor*(borrower.bytes+bytes) && (largest == nil || other.bytes > largest.bytes) {
+			largest = other
+		}
+	}
+	return cmp.Or(slowest, largest)
 }
 
 func (d *debt) repay() {
 	r := d.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.free += d.bytes
-	if r.held[d.client] -= d.bytes; r.held[d.client] == 0 {
-		delete(r.held, d.client)
+	borrower := d.account
+	d.account = nil
+	if borrower == nil || borrower.evicted {
+		return
 	}
-	d.client, d.bytes = nil, 0
+	r.free += d.bytes
+	borrower.bytes -= d.bytes
+	borrower.moved = clock.Now()
+	if borrower.bytes == 0 {
+		delete(r.held, borrower.client)
+	}
 }
 
 // Get makes a Buffer a mem.BufferPool of one, so that gRPC calls Put once the bytes have left.

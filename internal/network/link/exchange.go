@@ -28,6 +28,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -65,6 +66,7 @@ type Exchange struct {
 	tick      func(now time.Duration)
 	tickEvery func() time.Duration
 	throttle  *throttle
+	unproven  *admission.Pool[*socket]
 	changed   chan struct{} // remotes has changed
 
 	mu        sync.Mutex
@@ -84,6 +86,7 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		tick:      node.Tick,
 		tickEvery: node.TickEvery,
 		throttle:  newThrottle(),
+		unproven:  newUnproven(),
 		changed:   make(chan struct{}, 1),
 		sessions:  map[peerKey]*session{},
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/admission"
 )
 
 const (
@@ -29,6 +30,14 @@ const (
 	// complainEvery spaces out log lines about a fault that lasts.
 	complainEvery = 30 * time.Second
 )
+
+var errCrowdedOut = errors.New("too many other callers have yet to say who they are")
+
+// newUnproven returns the pool for callers that have not finished their greeting. The oldest makes way for a new one.
+func newUnproven() *admission.Pool[*socket] {
+	limit, _ := admission.ConnectionLimits()
+	return admission.NewPool(limit, func(s *socket) { s.fail(errCrowdedOut) })
+}
 
 // dialAll runs one keepDialled for each remote, as the list changes.
 func (x *Exchange) dialAll(ctx context.Context) {
@@ -127,6 +136,8 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 	if s.attach(conn) != nil {
 		return
 	}
+	unproven := x.unproven.Add(s)
+	defer unproven.Release()
 	caller, err := readHello(s)
 	if err != nil {
 		return
@@ -136,6 +147,7 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 		return // with no budget, not even a refusal may be sent
 	}
 	if caller, err = x.greet(s, caller); err == nil {
+		unproven.Release()
 		x.serve(s, caller.Node)
 	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
 		x.logRefusal(conn, caller.Node, err)

@@ -86,14 +86,16 @@ func (g *guard) refused(from string, reason error) {
 // enter is asked before gRPC reads a request, so that a refused call takes up nothing.
 func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
 	from, _ := peer.FromContext(ctx)
-	if err := p.guard.check(from.AuthInfo.(caller).Identity, call.FullMethodName); err != nil {
+	client := from.AuthInfo.(caller)
+	if err := p.guard.check(client.Identity, call.FullMethodName); err != nil {
 		p.guard.refused(from.Addr.String(), err)
 		return nil, err
 	}
 	if p.Enter != nil {
-		return p.Enter(ctx, call)
+		ctx = p.Enter(ctx, call.FullMethodName)
 	}
-	return ctx, nil
+	client.used()
+	return p.calls.begin(ctx, client.connection, call.FullMethodName), nil
 }
 
 func (p *Port) serveHTTP(w http.ResponseWriter, r *http.Request) {
@@ -114,8 +116,11 @@ func (p *Port) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	p.HTTP.ServeHTTP(w, r)
 }
 
-// caller is how gRPC carries an identity from a connection to its calls.
-type caller struct{ trust.Identity }
+// caller is how gRPC carries a connection and its identity to its calls. It is an admission.Client.
+type caller struct {
+	trust.Identity
+	*connection
+}
 
 func (caller) AuthType() string { return "tls" }
 
@@ -127,7 +132,7 @@ type handshaken struct {
 func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if secured, ok := conn.(gathering); ok {
 		state := secured.ConnectionState()
-		return conn, caller{trust.Caller(&state)}, nil
+		return conn, caller{trust.Caller(&state), connectionOf(conn)}, nil
 	}
-	return conn, caller{}, nil
+	return conn, caller{connection: connectionOf(conn)}, nil
 }

@@ -44,15 +44,38 @@ func (h currentHealth) List(ctx context.Context, request *grpc_health_v1.HealthL
 	return h.Server.List(ctx, request)
 }
 
-// Watch has the state published for as long as it lasts. A node that nobody watches does not wake for it.
+// Watch has the state published for as long as it lasts.
 func (h currentHealth) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
-	h.port.publishHealth()
-	go func() {
-		for range clock.Ticks(stream.Context(), healthEvery) {
-			h.port.publishHealth()
+	if _, err := h.Server.Check(stream.Context(), request); err != nil {
+		// The library would remember the unknown name for good. The protocol wants this answer, and the call left open.
+		err := stream.Send(&grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN})
+		if err == nil {
+			<-stream.Context().Done()
 		}
-	}()
+		return err
+	}
+	h.port.healthWatchers.Add(1)
+	defer h.port.healthWatchers.Add(-1)
+	select {
+	case h.port.healthWatched <- struct{}{}:
+	default:
+	}
+	h.port.publishHealth()
 	return h.Server.Watch(request, stream)
+}
+
+// keepHealthPublished serves all who watch health, until ctx ends. A node that nobody watches does not wake for it.
+func (p *Port) keepHealthPublished(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.healthWatched:
+		}
+		for p.healthWatchers.Load() > 0 && clock.Sleep(ctx, healthEvery) {
+			p.publishHealth()
+		}
+	}
 }
 
 func (p *Port) servingStatus() grpc_health_v1.HealthCheckResponse_ServingStatus {
@@ -67,6 +90,10 @@ func (p *Port) publishHealth() {
 	p.publishing.Lock()
 	defer p.publishing.Unlock()
 	status := p.servingStatus()
+	if status == p.published {
+		return // to set it again would wake every watcher
+	}
+	p.published = status
 	p.health.SetServingStatus("", status)
 	for service := range p.GRPC.GetServiceInfo() {
 		p.health.SetServingStatus(service, status)

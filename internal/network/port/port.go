@@ -5,7 +5,8 @@
 // HTTP: metrics, health, profiles, and the upgrades that carry Raft. Under TLS, the protocol
 // that the handshake settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
 //
-// Every call is held to one table of who may make it, in access.go.
+// Every call is held to one table of who may make it, in access.go. No client can take what
+// the others need: connection.go and calls.go have the limits.
 package port
 
 import (
@@ -16,7 +17,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,7 +31,6 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/tap"
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
@@ -42,6 +44,16 @@ const profiles = "GET /debug/pprof/"
 // patience is how long a new connection may take to say what it wants.
 const patience = 10 * time.Second
 
+const (
+	// headerBytes bounds the headers of a request, in HTTP and in gRPC.
+	headerBytes = 16 << 10
+	// requestBytes bounds a gRPC request, unless the node expects larger ones.
+	requestBytes = 64 << 10
+	// CallsPerConnection may be open, unless the node expects more. Past it they
+	// wait in the client, whose deadline or hedge then applies.
+	CallsPerConnection = 256
+)
+
 // Port is a node's listening socket. Register services and set Ready before Serve.
 type Port struct {
 	GRPC    *grpc.Server
@@ -52,14 +64,20 @@ type Port struct {
 	// Ready returns why the node should get no requests, or nil. It answers
 	// /readyz and gRPC health checks, and is called from many goroutines.
 	Ready func() error
-	// Enter, if set, may refuse a gRPC call that its caller is allowed to make, before it is read.
-	Enter tap.ServerInHandle
+	// Enter, if set, may add to the context of a permitted gRPC call, before its request is read.
+	Enter func(ctx context.Context, method string) context.Context
 
 	guard           *guard
+	connections     connections
+	calls           *calls
+	evictions       *evictions
 	listener        *net.TCPListener
 	rpc, web, feeds *branch
 	health          *health.Server
-	publishing      sync.Mutex // so that an older state of health never replaces a newer
+	healthWatchers  atomic.Int64
+	healthWatched   chan struct{} // wakes keepHealthPublished
+	publishing      sync.Mutex    // so that an older state of health never replaces a newer
+	published       grpc_health_v1.HealthCheckResponse_ServingStatus
 }
 
 // Listen opens the port. Connections wait in the kernel until Serve is called.
@@ -84,9 +102,14 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		web:      newBranch(listener.Addr()),
 		feeds:    newBranch(listener.Addr()),
 		health:   health.NewServer(),
+
+		healthWatched: make(chan struct{}, 1),
+		connections:   newConnections(),
+		calls:         newCalls(),
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
-	p.GRPC = grpc.NewServer(append(options, grpc.Creds(handshaken{insecure.NewCredentials()}), grpc.InTapHandle(p.enter))...)
+	p.evictions = newEvictions(p.Metrics)
+	p.GRPC = grpc.NewServer(slices.Concat(p.defaultOptions(), options)...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.HTTP.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
 	p.HTTP.HandleFunc("GET /readyz", p.serveReady)
@@ -95,6 +118,20 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 	grpc_health_v1.RegisterHealthServer(p.GRPC, currentHealth{p.health, p})
 	reflection.Register(p.GRPC)
 	return p, nil
+}
+
+// defaultOptions are those of every node's gRPC server. A node's own come after them, and so may raise a limit.
+func (p *Port) defaultOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.Creds(handshaken{insecure.NewCredentials()}),
+		grpc.InTapHandle(p.enter),
+		grpc.ChainUnaryInterceptor(p.calls.interceptUnary),
+		grpc.ChainStreamInterceptor(p.calls.interceptStream),
+		grpc.MaxHeaderListSize(headerBytes),
+		grpc.MaxRecvMsgSize(requestBytes),
+		grpc.MaxConcurrentStreams(CallsPerConnection),
+		grpc.ConnectionTimeout(patience),
+	}
 }
 
 // Address returns the address that the port is bound to.
@@ -109,13 +146,18 @@ func (p *Port) Close() error { return p.listener.Close() }
 // Serve answers until ctx ends, and then closes the port and its gRPC and HTTP
 // connections. It returns nil after such an end.
 func (p *Port) Serve(ctx context.Context) error {
-	web := &http.Server{Handler: http.HandlerFunc(p.serveHTTP), ReadHeaderTimeout: patience, IdleTimeout: time.Minute}
+	web := &http.Server{
+		Handler: http.HandlerFunc(p.serveHTTP), ConnState: exemptRaft,
+		MaxHeaderBytes: headerBytes, ReadHeaderTimeout: patience, IdleTimeout: time.Minute,
+	}
+	p.calls.limitStreams(p.GRPC)
 	p.publishHealth()
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return unless(p.GRPC.Serve(p.rpc), grpc.ErrServerStopped) })
 	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
 	tasks.Go(func() error { return p.accept(ctx) })
+	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()
 		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close())

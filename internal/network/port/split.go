@@ -14,14 +14,10 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// maxUndecided bounds the connections that have yet to reach their branch.
-const maxUndecided = 4096
-
 // accept hands each new connection to its branch, until the listener is closed.
 func (p *Port) accept(ctx context.Context) error {
 	var sorting sync.WaitGroup
 	defer sorting.Wait()
-	undecided := make(chan struct{}, maxUndecided)
 	for {
 		conn, err := p.listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -31,27 +27,30 @@ func (p *Port) accept(ctx context.Context) error {
 			time.Sleep(50 * time.Millisecond) // out of descriptors or memory, which passes
 			continue
 		}
-		undecided <- struct{}{}
+		waiting, abandon := context.WithTimeout(ctx, patience)
+		accepted := &connection{Conn: conn, port: p, abandon: abandon}
+		accepted.join(p.connections.unproven)
 		sorting.Go(func() {
-			defer func() { <-undecided }()
-			if !p.handOver(ctx, conn) {
-				_ = conn.Close()
+			defer abandon()
+			if !p.handOver(waiting, conn, accepted) {
+				_ = accepted.Close()
 			}
 		})
 	}
 }
 
 // handOver reports whether a branch took the connection.
-func (p *Port) handOver(ctx context.Context, conn *net.TCPConn) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connection) bool {
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	to, served, err := p.sort(ctx, conn)
+	to, served, err := p.sort(ctx, conn, accepted)
 	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
 		return false
 	}
 	select {
 	case to.conns <- served:
+		if to == p.feeds {
+			accepted.exempt() // package link has a limit of its own for feeds that have yet to say who they are
+		}
 		return true
 	case <-to.closed:
 	case <-ctx.Done():
@@ -60,7 +59,7 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn) bool {
 }
 
 // sort finds a connection's branch, and returns the connection as that branch should see it.
-func (p *Port) sort(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection) (*branch, net.Conn, error) {
 	const handshakeRecord = 0x16
 	switch first, err := peek(conn); {
 	case err != nil:
@@ -68,15 +67,15 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, 
 	case first[0] == FeedByte:
 		return p.feeds, conn, nil
 	case first[0] == handshakeRecord && p.guard.Credentials != nil:
-		return p.secure(ctx, conn)
+		return p.secure(ctx, accepted)
 	case string(first[:]) == "PRI":
-		return p.rpc, impatient{conn, stallPatience}, nil
+		return p.rpc, impatient{accepted, stallPatience}, nil
 	}
-	return p.web, conn, nil
+	return p.web, accepted, nil
 }
 
 // secure answers a TLS handshake.
-func (p *Port) secure(ctx context.Context, conn *net.TCPConn) (*branch, net.Conn, error) {
+func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn, error) {
 	config := p.guard.Credentials.Config()
 	// A health probe has no certificate, and others without one should be told what they lack.
 	config.ClientAuth = tls.VerifyClientCertIfGiven

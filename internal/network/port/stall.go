@@ -12,7 +12,7 @@ const stallPatience = 30 * time.Second
 // impatient fails a write that stalls. gRPC's keepalive would do that too, but it
 // reads the wall clock, and closes every connection when that is set back.
 type impatient struct {
-	*net.TCPConn
+	net.Conn
 	patience time.Duration
 }
 
@@ -20,5 +20,5 @@ func (c impatient) Write(p []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
 		return 0, err
 	}
-	return c.TCPConn.Write(p)
+	return c.Conn.Write(p)
 }

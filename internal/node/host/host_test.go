@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -276,7 +277,7 @@ func TestOneClientCannotPileUpCalls(t *testing.T) {
 		return err
 	}
 	open, release := context.WithCancel(t.Context())
-	for range callsPerConnection {
+	for range port.CallsPerConnection {
 		r.check(call(open))
 	}
 	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)

@@ -107,11 +107,14 @@ func TestClientsThatDoNotReadCostLookupsAndNotTheHost(t *testing.T) {
 	r.publish(items, model(100, 1))
 	r.await(r.holds(host, "items", model(100, 1)))
 
-	// Enough such clients take all the room, and a Reader then turns to another host.
-	for r.metric(options.Listen, unsent) < unsentBytes {
+	// However many such clients come, each finds room at the cost of the others, and so does one that reads.
+	for range 12 {
 		ends = append(ends, r.clog(options.Listen, 8))
+		r.check(r.holds(host, "items", model(100, 1))())
 	}
-	r.readsElsewhere(options.Listen)
+	if r.metric(options.Listen, `freshet_evictions_total{excess="unread answers"}`) == 0 {
+		t.Error("the room was never full")
+	}
 
 	for _, end := range ends {
 		end()
@@ -127,26 +130,5 @@ func TestClientsThatDoNotReadCostLookupsAndNotTheHost(t *testing.T) {
 			return errors.New("the room of broken connections has not come back")
 		}
 		return err
-	})
-}
-
-// readsElsewhere starts a second host, and checks that no lookup fails though a Reader meets the full one.
-func (r *region) readsElsewhere(full string) {
-	options := r.hostOptions(whole)
-	r.startHost(options)
-	reader, err := client.NewReader(r.Context(), r.relays[:])
-	r.check(err)
-	defer reader.Close()
-	lookup := func() error {
-		_, err := reader.Lookup(r.Context(), "items", []uint64{1})
-		return err
-	}
-	r.await(lookup)
-	before := r.metric(full, refused)
-	r.await(func() error {
-		if r.check(lookup()); r.metric(full, refused) == before {
-			return fmt.Errorf("the reader has not tried %s", full)
-		}
-		return nil
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/tap"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/admission"
@@ -19,15 +18,17 @@ const (
 	workersPerCore = 16
 	// writeBuffer lets several answers leave in one system call.
 	writeBuffer = 256 << 10
-	// requestWindow holds the largest request. Fixing it ends gRPC's probing with pings.
-	requestWindow = 1 << 20
-	// callsPerConnection keeps one client from taking all of maxCalls. Past it they
-	// wait in the client, whose deadline or hedge then applies.
-	callsPerConnection = 256
+	// requestBytes holds the most ids that a lookup may have, at their longest encoding, and a table's name.
+	// gRPC refuses a longer request on seeing its length.
+	requestBytes = 9*freshetv1.MaxLookupRows + 4<<10
+	// requestWindow is what gRPC buffers of a request before it has looked at that length.
+	// Fixing it ends gRPC's probing with pings.
+	requestWindow = 128 << 10
+	// connectionWindow lets many requests be on their way.
+	connectionWindow = 1 << 20
 )
 
 const (
-	maxCalls = 4 * callsPerConnection
 	// queueRowsPerCore take about a twentieth of a second. A feed waits in the same queue.
 	queueRowsPerCore = 2 * freshetv1.MaxLookupRows
 	unsentBytes      = 4 * freshetv1.MaxLookupBytes
@@ -35,7 +36,7 @@ const (
 
 func newGate() *admission.Gate {
 	return admission.New(admission.Limits{
-		Calls: maxCalls, QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: unsentBytes,
+		QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: unsentBytes,
 	})
 }
 
@@ -44,10 +45,10 @@ func (h *host) serverOptions() []grpc.ServerOption {
 		grpc.ChainUnaryInterceptor(withBuffer),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.NumStreamWorkers(uint32(workersPerCore * runtime.GOMAXPROCS(0))),
-		grpc.MaxConcurrentStreams(callsPerConnection),
+		grpc.MaxRecvMsgSize(requestBytes),
 		grpc.WriteBufferSize(writeBuffer),
 		grpc.StaticStreamWindowSize(requestWindow),
-		grpc.StaticConnWindowSize(requestWindow),
+		grpc.StaticConnWindowSize(connectionWindow),
 		grpc.WaitForHandlers(true),
 	}
 }
@@ -55,13 +56,9 @@ func (h *host) serverOptions() []grpc.ServerOption {
 var lookupMethods = "/" + freshetv1.LookupService_ServiceDesc.ServiceName + "/"
 
 // admit lets all else pass, so that an overloaded host can still be asked how it is.
-func (h *host) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if !strings.HasPrefix(call.FullMethodName, lookupMethods) {
-		return ctx, nil
+func (h *host) admit(ctx context.Context, method string) context.Context {
+	if !strings.HasPrefix(method, lookupMethods) {
+		return ctx
 	}
-	ctx, err := h.gate.Enter(ctx)
-	if err != nil {
-		h.metrics.record(0, 0, err)
-	}
-	return ctx, err
+	return h.gate.Enter(ctx)
 }

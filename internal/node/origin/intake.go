@@ -7,11 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -21,8 +17,9 @@ const (
 	forwardedBytes = 256 << 20
 	// readBytes is for the reads that this node answers, and again for those that it passes on.
 	readBytes = 256 << 20
-	// maxCalls is for each of the two publishing methods. A client has a stream for each group.
-	maxCalls = 4096
+	// callsPerConnection is far above a host's, since a publisher has a stream for each group,
+	// and one connection carries all that a node passes on to another.
+	callsPerConnection = 8192
 	// requestOverhead keeps tiny requests from being free.
 	requestOverhead = 4 << 10
 	// A group that is busy is asked again every busyPause, for up to busyPatience.
@@ -38,32 +35,13 @@ const (
 type intake struct {
 	held, proposed, forwarded *semaphore.Weighted
 	read, readForwarded       *semaphore.Weighted
-	// calls is by method. Each call may be receiving a request that is not yet counted in bytes.
-	calls map[string]*semaphore.Weighted
 }
 
 func newIntake() *intake {
 	return &intake{
 		held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes), forwarded: semaphore.NewWeighted(forwardedBytes),
 		read: semaphore.NewWeighted(readBytes), readForwarded: semaphore.NewWeighted(readBytes),
-		calls: map[string]*semaphore.Weighted{
-			freshetv1.PublishService_Publish_FullMethodName:        semaphore.NewWeighted(maxCalls),
-			freshetv1.PublishService_PublishToGroup_FullMethodName: semaphore.NewWeighted(maxCalls),
-		},
 	}
-}
-
-// enter counts a call for as long as it lasts. gRPC asks before it reads any request.
-func (in *intake) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
-	calls := in.calls[call.FullMethodName]
-	if calls == nil {
-		return ctx, nil
-	}
-	if !calls.TryAcquire(1) {
-		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d publishing calls open: close some publishers, or try again later", maxCalls)
-	}
-	context.AfterFunc(ctx, func() { calls.Release(1) })
-	return ctx, nil
 }
 
 // hold counts a request against a limit until release is called.

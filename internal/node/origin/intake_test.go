@@ -6,10 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -57,40 +53,5 @@ func TestReadsAreRefusedAtTheirLimitAndLeaveRoomForOthers(t *testing.T) {
 	_, ofPublish := in.forward(1 << 20)
 	if err := errors.Join(ofPart, ofPublish); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestStreamsAreRefusedAtTheLimitUntilOneEnds(t *testing.T) {
-	publisher, address := startOrigin(t)
-	publisher.Close()
-	connection, err := new(origin).dial(address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer connection.Close()
-	service := freshetv1.NewPublishServiceClient(connection)
-	// probe is refused for its group if it gets in at all.
-	probe := func() codes.Code {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		stream, err := service.PublishToGroup(ctx)
-		if err == nil {
-			_ = stream.Send(&freshetv1.PublishToGroupRequest{Group: 999}) // Recv has the cause
-			_, err = stream.Recv()
-		}
-		return status.Code(err)
-	}
-	idle, hangUp := context.WithCancel(t.Context())
-	defer hangUp()
-	for opened := 0; opened < maxCalls || probe() != codes.ResourceExhausted; opened++ {
-		if _, err := service.PublishToGroup(idle); err != nil || opened > 2*maxCalls {
-			t.Fatalf("after %d streams: %v", opened, err)
-		}
-	}
-	hangUp()
-	for deadline := time.Now().Add(time.Minute); probe() != codes.InvalidArgument; {
-		if time.Now().After(deadline) {
-			t.Fatal("the streams' places were never given back")
-		}
 	}
 }

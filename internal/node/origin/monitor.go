@@ -18,7 +18,8 @@ import (
 
 // newMonitor registers the operator's calls and the gauges of health with the port.
 func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
-	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: o.trouble}
+	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
+	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: trouble}
 	monitor := status.NewOrigin(node,
 		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	limits := o.watcher.Current().Staleness

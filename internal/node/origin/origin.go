@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,8 @@ type origin struct {
 	intake   *intake
 	steering *steering
 	metrics  *metrics
+	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
+	terms atomic.Pointer[map[uint32]uint64]
 }
 
 // Run runs an origin node until ctx ends, and returns nil after a clean stop.
@@ -104,11 +107,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
-		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.WaitForHandlers(true))
+		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.MaxConcurrentStreams(callsPerConnection), grpc.WaitForHandlers(true))
 	if err != nil {
 		return err
 	}
-	listener.Enter = o.intake.enter
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -130,6 +132,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.steering = newSteering(o)
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
+	o.terms.Store(new(map[uint32]uint64))
 	return o
 }
 
@@ -199,6 +202,7 @@ func (o *origin) tick(ctx context.Context) error {
 			if slices.Contains(leased, 0) {
 				o.replica.Witness(now, until)
 			}
+			o.terms.Store(new(node.Terms()))
 			err = node.Err()
 		})
 		o.exchange.SetShare(link.Share{

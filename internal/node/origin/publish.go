@@ -163,8 +163,7 @@ func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1
 	var toldGrids map[string]grid.Grid
 	var repeatAt time.Duration
 	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
-		var terms map[uint32]uint64
-		o.groups.do(func(node *group.Node, _ time.Duration) { terms = node.Terms() })
+		terms := *o.terms.Load()
 		var grids map[string]grid.Grid
 		if _, leadsFirstGroup := terms[0]; leadsFirstGroup {
 			grids = o.grids()

@@ -81,7 +81,7 @@ func (n *Node) Close() error {
 func (n *Node) Monitor(trouble func() error) status.Node {
 	node := status.Node{
 		Self: n.options.Replica.Self, Replica: n.Replica, Exchange: n.Exchange,
-		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble()) },
+		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble(), n.options.Port.Trouble()) },
 	}
 	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Target, n.options.Replica.Bound, n.options.Port.Ready)...)
 	return node

@@ -26,7 +26,7 @@ func oneIf(condition bool) float64 {
 func (n Node) Gauges(target, bound time.Duration, ready func() error) []prometheus.Collector {
 	return []prometheus.Collector{
 		gaugeOf("ready", "1 if the node is ready. If not, /readyz says why.", nil, func() float64 { return oneIf(ready() == nil) }),
-		gaugeOf("trouble", "1 if the node cannot write its disk, or follow its configuration.", nil, func() float64 { return oneIf(n.Trouble() != nil) }),
+		gaugeOf("trouble", "1 if the node cannot write its disk, cannot follow its configuration, or has lately evicted a client.", nil, func() float64 { return oneIf(n.Trouble() != nil) }),
 		gaugeOf("staleness_target_seconds", "Rows are scheduled to arrive within this.", nil, target.Seconds),
 		gaugeOf("staleness_bound_seconds", "Hosts refuse rather than serve older rows; 0 if they never do.", nil, bound.Seconds),
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -28,6 +29,7 @@ type Origin struct {
 	sender  atomic.Pointer[report.Sender]
 	started time.Duration
 	relays  hearing
+	rounds  singleflight.Group
 }
 
 // OriginOptions is what only an origin node can tell its monitor.
@@ -70,7 +72,29 @@ func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportR
 
 // Status is part of the OperatorService.
 func (o *Origin) Status(ctx context.Context, _ *freshetv1.StatusRequest) (*freshetv1.StatusResponse, error) {
-	return merge(o.options.Config(), o.gather(ctx)), nil
+	// Calls that arrive together share a round of asking, so no number of them can keep the nodes busy.
+	// A round that was under way when this call came may have missed what its caller has just done.
+	arrived := clock.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case result := <-o.rounds.DoChan("", o.statusRound):
+			if round := result.Val.(statusRound); round.began >= arrived {
+				return round.status, nil
+			}
+		}
+	}
+}
+
+type statusRound struct {
+	began  time.Duration
+	status *freshetv1.StatusResponse
+}
+
+func (o *Origin) statusRound() (any, error) {
+	began := clock.Now()
+	return statusRound{began, merge(o.options.Config(), o.gather(context.Background()))}, nil
 }
 
 // gather returns the reports of the origin nodes that are up.

@@ -1,0 +1,120 @@
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larkfeed/freshet/internal/network/admission"
+)
+
+// connection is an accepted socket, and its place among the port's limits.
+//
+// It begins as unproven, and HTTP's stay so. With its first permitted gRPC call it becomes a
+// client's, which no number of unproven connections can push out. Once it carries a feed or
+// Raft it leaves both pools, so no client can push it out.
+type connection struct {
+	net.Conn
+	port *Port
+	// read counts the bytes that it has brought, less those of complete publishes.
+	read atomic.Int64
+	// abandon ends the wait for a branch to take it.
+	abandon context.CancelFunc
+
+	mu     sync.Mutex
+	slot   admission.Slot[*connection]
+	proven bool
+	closed bool
+}
+
+// connections holds a port's connections to their limits.
+type connections struct {
+	unproven, clients *admission.Pool[*connection]
+}
+
+func newConnections() connections {
+	unproven, clients := admission.ConnectionLimits()
+	return connections{
+		unproven: admission.NewPool(unproven, func(c *connection) { c.Evict(admission.IdleConnections) }),
+		clients:  admission.NewPool(clients, func(c *connection) { c.Evict(admission.IdleConnections) }),
+	}
+}
+
+// join moves the connection to a pool.
+func (c *connection) join(pool *admission.Pool[*connection]) {
+	// Add may close another connection, which takes that one's lock. So it comes before ours.
+	slot := pool.Add(c)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slot.Release()
+	c.slot = slot
+	if c.closed {
+		slot.Release()
+	}
+}
+
+// exempt takes the connection out of its pool.
+func (c *connection) exempt() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slot.Release()
+}
+
+// used notes that a client has made a permitted call, or that one of its streams has moved.
+func (c *connection) used() {
+	c.mu.Lock()
+	first := !c.proven
+	c.proven = true
+	c.slot.Touch()
+	c.mu.Unlock()
+	if first {
+		c.join(c.port.connections.clients)
+	}
+}
+
+func (c *connection) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into)
+	c.read.Add(int64(n))
+	c.port.calls.noteRead(n)
+	return n, err
+}
+
+func (c *connection) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	c.slot.Release()
+	c.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// Evict implements [admission.Client].
+func (c *connection) Evict(excess admission.Excess) {
+	c.port.evictions.note(excess, c.RemoteAddr())
+	c.abandon()
+	_ = c.Close()
+}
+
+// connectionOf finds the connection under what a branch was given.
+func connectionOf(served net.Conn) *connection {
+	switch served := served.(type) {
+	case gathering:
+		return connectionOf(served.Conn)
+	case *tls.Conn:
+		return connectionOf(served.NetConn())
+	case *corked:
+		return connectionOf(served.Conn)
+	case impatient:
+		return connectionOf(served.Conn)
+	}
+	return served.(*connection)
+}
+
+// exemptRaft is told of each change in an HTTP connection. Only Raft takes one over, after checking its caller.
+func exemptRaft(served net.Conn, state http.ConnState) {
+	if state == http.StateHijacked {
+		connectionOf(served).exempt()
+	}
+}
