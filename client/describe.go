@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// describer is describe, describeNodes or describePatiently.
+// describer is describe, describeNodes, or one of their patient forms.
 type describer func(context.Context, *grpc.ClientConn) (*freshetv1.DescribeResponse, error)
 
 // describe asks one node for the shape of the cluster.
@@ -37,16 +39,37 @@ func askDirectory(ctx context.Context, connection *grpc.ClientConn, request *fre
 	return description, nil
 }
 
-// describePatiently waits for a node that is down, until ctx ends.
+// describeWhenUp is describeNodes, and waits for a node that is down, until ctx ends.
+func describeWhenUp(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+	return persist(ctx, connection, describeNodes)
+}
+
+// describePatiently also waits until the node can vouch for its cluster id. The
+// quickest node to answer could otherwise be one that was started on the wrong folder.
 func describePatiently(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
-	for {
+	return persist(ctx, connection, func(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
 		description, err := describe(ctx, connection)
+		if doubt := description.GetClusterIdDoubt(); doubt != "" && description.Role == freshetv1.Role_ROLE_ORIGIN {
+			return nil, status.Errorf(codes.Unavailable, "%s is not ready: %s", description.Node, doubt)
+		}
+		return description, err
+	})
+}
+
+// persist asks again after any failure that may pass, until ctx ends.
+func persist(ctx context.Context, connection *grpc.ClientConn, ask describer) (*freshetv1.DescribeResponse, error) {
+	var last error // from before ctx ended, which makes any call fail
+	for {
+		description, err := ask(ctx, connection)
 		if !leader.Transient(err) || trust.Distrusted(err) {
 			return description, err
 		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
 		select {
 		case <-ctx.Done():
-			return nil, err
+			return nil, last
 		case <-time.After(50 * time.Millisecond):
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -33,4 +34,9 @@ func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.Cli
 
 func addressOf(connection *grpc.ClientConn) string {
 	return strings.TrimPrefix(connection.Target(), trust.Scheme)
+}
+
+// inCluster adds the option that has nodes of any other cluster refuse the calls.
+func inCluster(options []grpc.DialOption, id string) []grpc.DialOption {
+	return append(slices.Clip(options), trust.InCluster(func() string { return id }))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -40,9 +42,12 @@ type server struct {
 	listed time.Time
 }
 
-// discovery learns a region's hosts from its relays. It is not safe for concurrent use.
+// discovery learns a region's hosts from its relays. Apart from clusterID, it is not safe for concurrent use.
 type discovery struct {
 	options []grpc.DialOption
+	// cluster is the id of the cluster that the reader stays with, or nil until a relay has told it one.
+	// It is read by every lookup.
+	cluster atomic.Pointer[string]
 	relays  map[string]*grpc.ClientConn // by address
 	servers map[string]*server          // by address
 }
@@ -63,6 +68,10 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	descriptions, err := d.ask(ctx)
 	if len(descriptions) == 0 {
 		return nil, fmt.Errorf("no relay answered: %w", err)
+	}
+	descriptions, err = d.ofOneCluster(descriptions)
+	if err != nil {
+		return nil, err
 	}
 	now, first := time.Now(), descriptions[0]
 	view := &routes{holders: make([][]*server, first.Partitions)}
@@ -93,6 +102,45 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	return view, nil
 }
 
+// ofOneCluster leaves out the relays of other clusters. The reader's cluster is that of
+// the first relays that vouch for their id. A relay on the wrong folder never does.
+func (d *discovery) ofOneCluster(all []*freshetv1.DescribeResponse) ([]*freshetv1.DescribeResponse, error) {
+	if d.cluster.Load() == nil {
+		// A relay that cannot reach the origin since it started cannot vouch, but its hosts may well be serving.
+		i := slices.IndexFunc(all, func(relay *freshetv1.DescribeResponse) bool {
+			return relay.ClusterId != "" && (relay.ClusterIdDoubt == "" || hasReadyHost(relay))
+		})
+		if i < 0 {
+			return all, nil
+		}
+		d.cluster.Store(&all[i].ClusterId)
+	}
+	ours := slices.DeleteFunc(slices.Clone(all), func(relay *freshetv1.DescribeResponse) bool {
+		return !clusterid.ID(d.clusterID()).Matches(cmp.Or(clusterid.ID(relay.ClusterId), clusterid.Legacy))
+	})
+	if len(ours) == 0 {
+		return nil, fmt.Errorf("no relay belongs to %s, with which this reader began: if the cluster was made anew, make a new reader",
+			clusterid.ID(d.clusterID()).Describe())
+	}
+	return ours, nil
+}
+
+func (d *discovery) clusterID() string {
+	if id := d.cluster.Load(); id != nil {
+		return *id
+	}
+	return ""
+}
+
+// hostOptions has a host refuse lookups once it belongs to another cluster than the reader.
+func (d *discovery) hostOptions() []grpc.DialOption {
+	return append(slices.Clip(d.options), trust.InCluster(d.clusterID))
+}
+
+func hasReadyHost(relay *freshetv1.DescribeResponse) bool {
+	return slices.ContainsFunc(relay.Hosts, (*freshetv1.Host).GetReady)
+}
+
 func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse, ready map[string]bool) error {
 	for _, relay := range description.Relays {
 		if err := d.addRelay(relay.Address); err != nil {
@@ -101,11 +149,11 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 	}
 	for _, host := range description.Hosts {
 		if d.servers[host.Address] == nil {
-			connection, err := dial(trust.Host, host.Address, d.options)
+			connection, err := dial(trust.Host, host.Address, d.hostOptions())
 			if err != nil {
 				return err
 			}
-			d.servers[host.Address] = &server{connection: connection, options: d.options}
+			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions()}
 		}
 		server := d.servers[host.Address]
 		server.shard, server.listed = shardOf(host, int(description.Partitions)), now

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -39,6 +40,7 @@ type Host struct {
 // hostView is what a host last said of itself. It never changes once made.
 type hostView struct {
 	name       string
+	clusterID  string
 	tables     []Table
 	partitions int // of the cluster
 	shard      span
@@ -46,16 +48,25 @@ type hostView struct {
 
 // DialHost connects to the host at address, which need not be ready.
 func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (*Host, error) {
-	connection, err := dial(trust.Host, address, options)
+	h := &Host{}
+	connection, err := dial(trust.Host, address, append(slices.Clip(options), trust.InCluster(h.clusterID)))
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{connection: connection}
+	h.connection = connection
 	if _, err := h.describe(ctx); err != nil {
 		connection.Close()
 		return nil, err
 	}
 	return h, nil
+}
+
+// clusterID is the last that the host gave. Should it restart as part of another cluster, it refuses all calls.
+func (h *Host) clusterID() string {
+	if view := h.view.Load(); view != nil {
+		return view.clusterID
+	}
+	return ""
 }
 
 // Close ends the connection.
@@ -153,7 +164,10 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 		return nil, fmt.Errorf("%s is %s, which is not a host: give a host's address", addressOf(h.connection), description.Node)
 	}
 	self, count := description.Hosts[0], int(description.Partitions)
-	h.view.Store(&hostView{name: description.Node, tables: tablesOf(description), partitions: count, shard: shardOf(self, count)})
+	h.view.Store(&hostView{
+		name: description.Node, clusterID: cmp.Or(description.ClusterId, h.clusterID()),
+		tables: tablesOf(description), partitions: count, shard: shardOf(self, count),
+	})
 	return self, nil
 }
 

@@ -35,7 +35,8 @@ type PublishedRow struct {
 	Value []byte
 }
 
-// DialOrigin waits until one of the given origin nodes answers, or ctx ends.
+// DialOrigin waits until one of the given origin nodes answers, or ctx ends. The
+// result stays with that cluster: if another is made under its name, calls fail.
 func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOption) (*Origin, error) {
 	if len(origins) == 0 {
 		return nil, errors.New("origins: give the address of at least one origin node")
@@ -47,6 +48,7 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 	}
 	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint = description.Fingerprint
+	o.options = inCluster(options, description.ClusterId)
 	o.leaders = leader.NewFinder(origins, o.dial)
 	return o, nil
 }

@@ -27,6 +27,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -166,7 +167,8 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 			query := url.Values{"cluster": {c.fingerprint()}, "from": {claim}, "to": {"origin-1"}, "group": {"0"}}
 			for _, path := range []string{"/raft/messages", "/raft/snapshot"} {
 				connection := c.secure(c.Origins[0], folder, nil)
-				fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: freshet-raft/1\r\n\r\n", path, query.Encode())
+				fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: freshet-raft/1\r\nFreshet-Cluster-Id: %s\r\n\r\n",
+					path, query.Encode(), c.id())
 				response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 				c.must(err)
 				if genuine := role == "origin" && claim == "origin-2"; genuine == (response.StatusCode == http.StatusForbidden) {
@@ -184,7 +186,8 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 func (c cluster) feeds(node *local.Process, folder string, claim replica.Identity) bool {
 	hello := func(knock bool) []byte {
 		claim.Cluster = c.fingerprint()
-		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
+		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock,
+			"Cluster": clusterid.Claim{ID: c.id()}})
 		c.must(err)
 		return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
 	}

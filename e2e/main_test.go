@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 
@@ -127,3 +128,6 @@ func (c cluster) await(check func() error) {
 	c.t.Helper()
 	c.must(c.Await(c.ctx, check))
 }
+
+// id returns the cluster's id, as most origin nodes have it.
+func (c cluster) id() clusterid.ID { return clusterid.ID(c.status().ClusterId) }

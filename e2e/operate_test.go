@@ -22,8 +22,9 @@ import (
 
 // forge replaces bytes in a stopped node's checkpoints, and gives them valid checksums again.
 func (c cluster) forge(node *local.Process, old, new []byte) {
+	id := c.id()
 	for p := range 6 {
-		c.forgeFile(node, fmt.Sprintf("partition-%04d", p), fmt.Sprintf("e2e: partition %d of 6 in 3 groups", p), old, new)
+		c.forgeFile(node, fmt.Sprintf("partition-%04d", p), fmt.Sprintf("e2e: partition %d of 6 in 3 groups, cluster %s", p, id), old, new)
 	}
 }
 

@@ -100,6 +100,7 @@ func followTheGuide(t *testing.T) guide {
 		}
 		t.Cleanup(func() { _ = node.Wait() }) // the test's context has ended, which kills it
 	}
+	g.run(g.freshet("init --config freshet.yaml --tls certs/operator"))
 	for {
 		output, err := g.freshet("get users 42 --relay 10.0.0.1:7401 --tls certs/reader").CombinedOutput()
 		if err == nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/link"
@@ -34,7 +35,7 @@ func (c cluster) impersonate(claim replica.Identity, credentials string, to *loc
 	c.t.Helper()
 	claim.Cluster = c.fingerprint()
 	hello := func(knock bool) []byte {
-		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
+		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Cluster": clusterid.Claim{ID: c.id()}, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
 		c.must(err)
 		return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
 	}

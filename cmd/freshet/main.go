@@ -22,6 +22,7 @@ type commandLine struct {
 	Relay  relayCommand  `cmd:"" group:"Nodes:" help:"Run a relay, which brings rows into a region."`
 	Host   hostCommand   `cmd:"" group:"Nodes:" help:"Run a host, which holds a shard and answers lookups."`
 
+	Init     initCommand     `cmd:"" group:"Tools:" help:"Begin a new cluster, on origin nodes that are running on empty folders."`
 	Get      getCommand      `cmd:"" group:"Tools:" help:"Look up rows."`
 	Status   statusCommand   `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
 	Watch    watchCommand    `cmd:"" group:"Tools:" help:"Serve the same as a page for a browser."`

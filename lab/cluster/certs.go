@@ -49,7 +49,7 @@ func (c Certs) environment(node scenario.Node) []string {
 }
 
 // Roles has a client's option for each role that the lab plays.
-type Roles struct{ Trainer, Reader, Monitor grpc.DialOption }
+type Roles struct{ Trainer, Reader, Monitor, Operator grpc.DialOption }
 
 // Roles reads the clients' credentials.
 func (c Certs) Roles() (roles Roles, failure error) {
@@ -58,7 +58,7 @@ func (c Certs) Roles() (roles Roles, failure error) {
 		failure = cmp.Or(failure, err)
 		return option
 	}
-	roles = Roles{Trainer: as("trainer"), Reader: as("reader"), Monitor: as("monitor")}
+	roles = Roles{Trainer: as("trainer"), Reader: as("reader"), Monitor: as("monitor"), Operator: as("operator")}
 	return roles, failure
 }
 

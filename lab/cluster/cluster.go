@@ -12,9 +12,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/lab/binary"
 	"github.com/larkfeed/freshet/lab/folder"
 	"github.com/larkfeed/freshet/lab/network"
@@ -96,6 +98,19 @@ func (c *Cluster) start() (err error) {
 		if err := node.Start(); err != nil {
 			return err
 		}
+	}
+	return Init(context.Background(), c.Addresses(scenario.Origin, scenario.TrainingSite), c.As.Operator, From(c.Operator))
+}
+
+// initPatience is how long the origin nodes may take to start.
+const initPatience = 2 * time.Minute
+
+// Init begins the cluster, unless that has been done, or the program under test is from before `freshet init`.
+func Init(ctx context.Context, origins []string, options ...grpc.DialOption) error {
+	ctx, cancel := context.WithTimeout(ctx, initPatience)
+	defer cancel()
+	if _, err := client.Init(ctx, origins, client.InitOptions{}, options...); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("freshet init: %w", err)
 	}
 	return nil
 }

@@ -59,6 +59,10 @@ func (d *Drive) Run(ctx context.Context) error {
 	if d.as, err = d.Certs.Roles(); err != nil {
 		return err
 	}
+	// Every slice asks, and only the first to do so changes anything.
+	if err := cluster.Init(ctx, d.origins(), d.as.Operator); err != nil {
+		return err
+	}
 	log := slog.With("slice", d.Slice.String())
 	t, err := d.load(ctx, log, s.Setting, laws)
 	if err != nil {

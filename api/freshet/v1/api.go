@@ -13,3 +13,6 @@ const (
 	// 4 MiB is too little for a dense layer.
 	MaxMessageBytes = 96 << 20
 )
+
+// ClusterIDHeader is the gRPC metadata in which a caller names the cluster that it means to reach.
+const ClusterIDHeader = "freshet-cluster-id"

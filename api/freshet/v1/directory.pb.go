@@ -252,6 +252,13 @@ type DescribeResponse struct {
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Nodes with different fingerprints refuse each other.
 	Fingerprint string `protobuf:"bytes,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Tells this cluster from others of the same name. Empty while the node has none.
+	// Send it back with later calls, in the header freshet-cluster-id: a node of any
+	// other cluster then fails them with UNAVAILABLE.
+	ClusterId string `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Unless empty, why the node cannot vouch that its id is that of the running
+	// cluster. Prefer the answer of a node that can.
+	ClusterIdDoubt string `protobuf:"bytes,41,opt,name=cluster_id_doubt,json=clusterIdDoubt,proto3" json:"cluster_id_doubt,omitempty"`
 	// docs/api.md says how a row's id gives its partition and its Raft group.
 	Partitions uint32 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	Groups     uint32 `protobuf:"varint,7,opt,name=groups,proto3" json:"groups,omitempty"`
@@ -332,6 +339,20 @@ func (x *DescribeResponse) GetCluster() string {
 func (x *DescribeResponse) GetFingerprint() string {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *DescribeResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *DescribeResponse) GetClusterIdDoubt() string {
+	if x != nil {
+		return x.ClusterIdDoubt
 	}
 	return ""
 }
@@ -688,13 +709,16 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"]\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\x12%\n" +
-	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\"\xe1\x03\n" +
+	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\"\xaa\x04\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\tR\vfingerprint\x12\x1e\n" +
+	"\vfingerprint\x18\x05 \x01(\tR\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18( \x01(\tR\tclusterId\x12(\n" +
+	"\x10cluster_id_doubt\x18) \x01(\tR\x0eclusterIdDoubt\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x06 \x01(\rR\n" +
 	"partitions\x12\x16\n" +

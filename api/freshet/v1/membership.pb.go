@@ -21,6 +21,114 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type InitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Go ahead even if relays hold the rows of an earlier cluster.
+	AbandonRegions bool `protobuf:"varint,1,opt,name=abandon_regions,json=abandonRegions,proto3" json:"abandon_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InitRequest) Reset() {
+	*x = InitRequest{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitRequest) ProtoMessage() {}
+
+func (x *InitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
+func (*InitRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *InitRequest) GetAbandonRegions() bool {
+	if x != nil {
+		return x.AbandonRegions
+	}
+	return false
+}
+
+type InitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty while the node has none.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Whether this very call made the cluster.
+	Created bool `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	// Whether some group of a new cluster has yet to elect its first leader.
+	Founding      bool `protobuf:"varint,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitResponse) Reset() {
+	*x = InitResponse{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitResponse) ProtoMessage() {}
+
+func (x *InitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
+func (*InitResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *InitResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *InitResponse) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+func (x *InitResponse) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
+}
+
 type ReplaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Dead  string                 `protobuf:"bytes,1,opt,name=dead,proto3" json:"dead,omitempty"`
@@ -32,7 +140,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[0]
+	mi := &file_freshet_v1_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +152,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[0]
+	mi := &file_freshet_v1_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +165,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{0}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplaceRequest) GetDead() string {
@@ -83,7 +191,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[1]
+	mi := &file_freshet_v1_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +203,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[1]
+	mi := &file_freshet_v1_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +216,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{1}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplaceResponse) GetGroups() []*GroupReplacement {
@@ -130,7 +238,7 @@ type GroupReplacement struct {
 
 func (x *GroupReplacement) Reset() {
 	*x = GroupReplacement{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	mi := &file_freshet_v1_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +250,7 @@ func (x *GroupReplacement) String() string {
 func (*GroupReplacement) ProtoMessage() {}
 
 func (x *GroupReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	mi := &file_freshet_v1_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +263,7 @@ func (x *GroupReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplacement.ProtoReflect.Descriptor instead.
 func (*GroupReplacement) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupReplacement) GetGroup() uint32 {
@@ -192,7 +300,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +312,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +325,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OverrideRequest) GetAcceptDataLoss() bool {
@@ -244,7 +352,7 @@ type OverrideResponse struct {
 
 func (x *OverrideResponse) Reset() {
 	*x = OverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +364,7 @@ func (x *OverrideResponse) String() string {
 func (*OverrideResponse) ProtoMessage() {}
 
 func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +377,7 @@ func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideResponse.ProtoReflect.Descriptor instead.
 func (*OverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OverrideResponse) GetOutcomes() map[uint32]string {
@@ -284,7 +392,14 @@ var File_freshet_v1_membership_proto protoreflect.FileDescriptor
 const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfreshet/v1/membership.proto\x12\n" +
-	"freshet.v1\"B\n" +
+	"freshet.v1\"6\n" +
+	"\vInitRequest\x12'\n" +
+	"\x0fabandon_regions\x18\x01 \x01(\bR\x0eabandonRegions\"c\n" +
+	"\fInitResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1a\n" +
+	"\bfounding\x18\x03 \x01(\bR\bfounding\"B\n" +
 	"\x0eReplaceRequest\x12\x12\n" +
 	"\x04dead\x18\x01 \x01(\tR\x04dead\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\"G\n" +
@@ -301,8 +416,9 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2*.freshet.v1.OverrideResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x9e\x01\n" +
-	"\x11MembershipService\x12B\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd9\x01\n" +
+	"\x11MembershipService\x129\n" +
+	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
 	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12E\n" +
 	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -318,24 +434,28 @@ func file_freshet_v1_membership_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_membership_proto_rawDescData
 }
 
-var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_freshet_v1_membership_proto_goTypes = []any{
-	(*ReplaceRequest)(nil),   // 0: freshet.v1.ReplaceRequest
-	(*ReplaceResponse)(nil),  // 1: freshet.v1.ReplaceResponse
-	(*GroupReplacement)(nil), // 2: freshet.v1.GroupReplacement
-	(*OverrideRequest)(nil),  // 3: freshet.v1.OverrideRequest
-	(*OverrideResponse)(nil), // 4: freshet.v1.OverrideResponse
-	nil,                      // 5: freshet.v1.OverrideResponse.OutcomesEntry
+	(*InitRequest)(nil),      // 0: freshet.v1.InitRequest
+	(*InitResponse)(nil),     // 1: freshet.v1.InitResponse
+	(*ReplaceRequest)(nil),   // 2: freshet.v1.ReplaceRequest
+	(*ReplaceResponse)(nil),  // 3: freshet.v1.ReplaceResponse
+	(*GroupReplacement)(nil), // 4: freshet.v1.GroupReplacement
+	(*OverrideRequest)(nil),  // 5: freshet.v1.OverrideRequest
+	(*OverrideResponse)(nil), // 6: freshet.v1.OverrideResponse
+	nil,                      // 7: freshet.v1.OverrideResponse.OutcomesEntry
 }
 var file_freshet_v1_membership_proto_depIdxs = []int32{
-	2, // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
-	5, // 1: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
-	0, // 2: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
-	3, // 3: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	1, // 4: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	4, // 5: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	4, // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
+	7, // 1: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
+	0, // 2: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
+	2, // 3: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
+	5, // 4: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
+	1, // 5: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	3, // 6: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	6, // 7: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -352,7 +472,7 @@ func file_freshet_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_membership_proto_rawDesc), len(file_freshet_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

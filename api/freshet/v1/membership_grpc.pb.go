@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	MembershipService_Init_FullMethodName     = "/freshet.v1.MembershipService/Init"
 	MembershipService_Replace_FullMethodName  = "/freshet.v1.MembershipService/Replace"
 	MembershipService_Override_FullMethodName = "/freshet.v1.MembershipService/Override"
 )
@@ -28,9 +29,13 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // MembershipService changes who is in the origin's Raft groups. Each origin node
-// does its own part, so make a call on all that are up. `freshet replace` and
-// `freshet override` do that.
+// does its own part, so make a call on all that are up. `freshet init`,
+// `freshet replace` and `freshet override` do that.
 type MembershipServiceClient interface {
+	// Init begins a new cluster, if every origin node is running on an empty folder.
+	// Repeat it until the nodes answer with an id, and none is founding. UNAVAILABLE
+	// says what it waits for, and FAILED_PRECONDITION that relays hold another cluster's rows.
+	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*ReplaceResponse, error)
@@ -45,6 +50,16 @@ type membershipServiceClient struct {
 
 func NewMembershipServiceClient(cc grpc.ClientConnInterface) MembershipServiceClient {
 	return &membershipServiceClient{cc}
+}
+
+func (c *membershipServiceClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InitResponse)
+	err := c.cc.Invoke(ctx, MembershipService_Init_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *membershipServiceClient) Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*ReplaceResponse, error) {
@@ -72,9 +87,13 @@ func (c *membershipServiceClient) Override(ctx context.Context, in *OverrideRequ
 // for forward compatibility.
 //
 // MembershipService changes who is in the origin's Raft groups. Each origin node
-// does its own part, so make a call on all that are up. `freshet replace` and
-// `freshet override` do that.
+// does its own part, so make a call on all that are up. `freshet init`,
+// `freshet replace` and `freshet override` do that.
 type MembershipServiceServer interface {
+	// Init begins a new cluster, if every origin node is running on an empty folder.
+	// Repeat it until the nodes answer with an id, and none is founding. UNAVAILABLE
+	// says what it waits for, and FAILED_PRECONDITION that relays hold another cluster's rows.
+	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error)
@@ -91,6 +110,9 @@ type MembershipServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMembershipServiceServer struct{}
 
+func (UnimplementedMembershipServiceServer) Init(context.Context, *InitRequest) (*InitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
+}
 func (UnimplementedMembershipServiceServer) Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Replace not implemented")
 }
@@ -116,6 +138,24 @@ func RegisterMembershipServiceServer(s grpc.ServiceRegistrar, srv MembershipServ
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&MembershipService_ServiceDesc, srv)
+}
+
+func _MembershipService_Init_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServiceServer).Init(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipService_Init_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServiceServer).Init(ctx, req.(*InitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _MembershipService_Replace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -161,6 +201,10 @@ var MembershipService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "freshet.v1.MembershipService",
 	HandlerType: (*MembershipServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Init",
+			Handler:    _MembershipService_Init_Handler,
+		},
 		{
 			MethodName: "Replace",
 			Handler:    _MembershipService_Replace_Handler,

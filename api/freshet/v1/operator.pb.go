@@ -171,7 +171,9 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 type StatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Target  *durationpb.Duration   `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The id that most origin nodes hold. Empty before `freshet init`.
+	ClusterId string               `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Target    *durationpb.Duration `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// Zero if the bound is switched off.
 	Bound   *durationpb.Duration `protobuf:"bytes,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	Origins []*OriginStatus      `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty"`
@@ -218,6 +220,13 @@ func (*StatusResponse) Descriptor() ([]byte, []int) {
 func (x *StatusResponse) GetCluster() string {
 	if x != nil {
 		return x.Cluster
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
 	}
 	return ""
 }
@@ -1104,9 +1113,11 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\x86\x03\n" +
+	"\rStatusRequest\"\xa5\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\x121\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18( \x01(\tR\tclusterId\x121\n" +
 	"\x06target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06target\x12/\n" +
 	"\x05bound\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05bound\x122\n" +
 	"\aorigins\x18\x04 \x03(\v2\x18.freshet.v1.OriginStatusR\aorigins\x12/\n" +

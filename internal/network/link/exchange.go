@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -56,6 +57,10 @@ type Exchange struct {
 
 	// Credentials, if set before Run, puts every connection under TLS.
 	Credentials *trust.Credentials
+
+	// Cluster, if set before Run, admits only nodes with its cluster id.
+	// Without it the exchange passes for a release that has no ids.
+	Cluster *idcheck.Checker
 
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

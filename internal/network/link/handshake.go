@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/idcheck"
 )
 
 const (
@@ -78,7 +79,7 @@ func (x *Exchange) keepDialled(ctx context.Context, remote Remote) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case err == nil && time.Since(began) > lastRetry:
+		case errors.Is(err, idcheck.ErrNewID), err == nil && time.Since(began) > lastRetry:
 			retry, complainedAt = firstRetry, time.Time{}
 		case err != nil && retry == lastRetry && time.Since(complainedAt) > complainEvery:
 			x.log.Warn("cannot connect; still trying", "peer", remote.Name, "address", remote.Address, "reason", err)
@@ -98,7 +99,8 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := x.meterIfRemote(s, remote.Site); err != nil {
 		return err
 	}
-	if err := x.introduce(s, remote.Address); err != nil {
+	own := x.newGreeting()
+	if err := x.introduce(s, remote.Address, own.hello); err != nil {
 		return err
 	}
 	answer, err := readHello(s.stream())
@@ -111,22 +113,54 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if found := answer.Node; found.Name != remote.Name || found.Site != remote.Site {
 		return fmt.Errorf("found %q of site %q there, not %q of %q; check the addresses in the configuration", found.Name, found.Site, remote.Name, remote.Site)
 	}
+	if err := own.meet(s, answer); err != nil {
+		return err
+	}
 	x.serve(s, answer.Node)
 	return nil
 }
 
-// introduce connects, and sends this node's hello.
-func (x *Exchange) introduce(s *socket, address string) error {
-	if x.Credentials == nil {
-		return s.dial(x.Dial, address, x.hello)
+// greeting is this node's hello on one connection, with the cluster id that it had at the time.
+type greeting struct {
+	hello hello
+	check idcheck.Greeting
+}
+
+func (x *Exchange) newGreeting() greeting {
+	g := greeting{hello: x.hello}
+	if x.Cluster != nil {
+		g.check = x.Cluster.Greet()
+		g.hello.Cluster = &g.check.Claim
 	}
-	if err := s.dial(x.Dial, address, x.hello.knock()); err != nil {
+	return g
+}
+
+// meet is the last check of a peer's hello, since it may give this node its cluster id.
+func (g greeting) meet(s *socket, other hello) error {
+	if g.hello.Cluster == nil {
+		return nil
+	}
+	valid, err := g.check.Meet(other.Node, other.claim())
+	if err != nil {
+		return err
+	}
+	release := context.AfterFunc(valid, func() { s.fail(errors.New("this node has news of the cluster's id")) })
+	context.AfterFunc(s.ctx, func() { release() })
+	return nil
+}
+
+// introduce connects, and sends this node's hello.
+func (x *Exchange) introduce(s *socket, address string, own hello) error {
+	if x.Credentials == nil {
+		return s.dial(x.Dial, address, own)
+	}
+	if err := s.dial(x.Dial, address, own.knock()); err != nil {
 		return err
 	}
 	if err := s.secure(tls.Client, x.Credentials); err != nil {
 		return err
 	}
-	return x.hello.writeTo(s.stream())
+	return own.writeTo(s.stream())
 }
 
 // answer greets a caller and serves the connection until it ends.
@@ -159,7 +193,7 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	switch {
 	case x.Credentials == nil:
-		return first, cmp.Or(x.hello.writeTo(s), x.hello.admit(first))
+		return first, x.reply(s, first)
 	case !first.Knock:
 		return first, cmp.Or(x.hello.knock().writeTo(s), errors.New("this node uses TLS and it does not; give --tls to every node, or to none"))
 	}
@@ -175,7 +209,16 @@ func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	if err := s.vouch(caller.Node); err != nil {
 		return caller, err // an impostor learns nothing
 	}
-	return caller, cmp.Or(x.hello.writeTo(s.stream()), x.hello.admit(caller))
+	return caller, x.reply(s, caller)
+}
+
+// reply sends this node's hello even to a caller that may not stay, which can then say why.
+func (x *Exchange) reply(s *socket, caller hello) error {
+	own := x.newGreeting()
+	if err := cmp.Or(own.hello.writeTo(s.stream()), x.hello.admit(caller)); err != nil {
+		return err
+	}
+	return own.meet(s, caller)
 }
 
 func (x *Exchange) meterIfRemote(s *socket, site string) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/port"
 )
@@ -23,6 +24,8 @@ type hello struct {
 	Protocol int
 	Shape    partition.Shape
 	Node     replica.Identity
+	// Cluster is absent from a knock, and from releases without cluster ids.
+	Cluster *clusterid.Claim `json:",omitempty"`
 	// Knock says that its sender talks only under TLS, and tells nothing but its site.
 	Knock bool `json:",omitzero"`
 }
@@ -30,6 +33,13 @@ type hello struct {
 // knock comes before a handshake, since the answer to that must already be charged to some site's link.
 func (h hello) knock() hello {
 	return hello{Protocol: h.Protocol, Node: replica.Identity{Site: h.Node.Site}, Knock: true}
+}
+
+func (h hello) claim() clusterid.Claim {
+	if h.Cluster == nil {
+		return clusterid.LegacyClaim
+	}
+	return *h.Cluster
 }
 
 func (h hello) writeTo(w io.Writer) error {

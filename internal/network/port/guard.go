@@ -17,7 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -90,6 +92,16 @@ func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, erro
 	if err := p.guard.check(client.Identity, call.FullMethodName); err != nil {
 		p.guard.refused(from.Addr.String(), err)
 		return nil, err
+	}
+	if named := call.Header[freshetv1.ClusterIDHeader]; len(named) > 0 && p.CheckCluster != nil {
+		if err := p.CheckCluster(clusterid.ID(named[0])); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error()) // another node may be the right one
+		}
+	}
+	if p.Refuse != nil {
+		if err := p.Refuse(call.FullMethodName); err != nil {
+			return nil, err
+		}
 	}
 	if p.Enter != nil {
 		ctx = p.Enter(ctx, call.FullMethodName)

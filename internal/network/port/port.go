@@ -32,6 +32,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -64,6 +65,10 @@ type Port struct {
 	// Ready returns why the node should get no requests, or nil. It answers
 	// /readyz and gRPC health checks, and is called from many goroutines.
 	Ready func() error
+	// CheckCluster, if set, returns why a call that names a cluster id has come to the wrong node, or nil.
+	CheckCluster func(clusterid.ID) error
+	// Refuse, if set, returns the gRPC status with which a permitted call must fail, or nil.
+	Refuse func(method string) error
 	// Enter, if set, may add to the context of a permitted gRPC call, before its request is read.
 	Enter func(ctx context.Context, method string) context.Context
 

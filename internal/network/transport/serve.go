@@ -28,6 +28,8 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 		case query.Get("cluster") != t.options.Cluster || query.Get("to") != t.options.Name:
 			problem = fmt.Sprintf("this is %s of %s, not %s of %s: check origin.nodes",
 				t.options.Name, t.options.Cluster, query.Get("to"), query.Get("cluster"))
+		case !t.options.ClusterID().Matches(clusterIDIn(r.Header)):
+			problem = otherCluster(t.options.ClusterID(), clusterIDIn(r.Header))
 		case t.peer(from) == nil:
 			problem = fmt.Sprintf("%q is not in this node's origin.nodes: add it to every copy of the configuration", from)
 		case !t.enter():
@@ -62,7 +64,8 @@ func (t *Transport) upgrade(w http.ResponseWriter, patience time.Duration) (net.
 		return nil, err
 	}
 	connection := watch(t.ctx, raw, patience)
-	if _, err := io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
+	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
+		protocol, clusterIDHeader, t.options.ClusterID()); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil

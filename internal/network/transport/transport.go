@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -30,6 +31,8 @@ const (
 	protocol     = "freshet-raft/1"
 	messagesPath = "/raft/messages"
 	snapshotPath = "/raft/snapshot"
+	// clusterIDHeader is in both the request and its answer, since a node of an older release checks neither.
+	clusterIDHeader = "Freshet-Cluster-Id"
 	// snapshotSilence allows for a sender or a receiver that is waiting for its disk.
 	snapshotSilence = 10 * time.Second
 	bufferBytes     = 32 << 10
@@ -39,6 +42,8 @@ const (
 type Options struct {
 	// Cluster must be the same on both ends.
 	Cluster, Name string
+	// ClusterID returns the node's present id, which the other end's must match.
+	ClusterID func() clusterid.ID
 	// Credentials, unless nil, must be matched by those of an origin node of the name that it claims.
 	Credentials *trust.Credentials
 	Receive     func(from string, message group.Message)
@@ -137,6 +142,10 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 
 func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, patience time.Duration) (net.Conn, io.Reader, error) {
+	own := t.options.ClusterID()
+	if own == clusterid.None {
+		return nil, nil, errors.New("this node has no cluster id yet")
+	}
 	// A short timeout, because after a cut a fresh SYN beats the kernel's next retry.
 	raw, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -152,11 +161,11 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	query.Set("to", node)
 	request := &http.Request{
 		Method: http.MethodGet, URL: &url.URL{Host: address, Path: path, RawQuery: query.Encode()},
-		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}},
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {string(own)}},
 	}
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	if err = request.Write(connection); err == nil {
-		err = awaitUpgrade(reader, request)
+		err = awaitUpgrade(reader, request, own)
 	}
 	if err != nil {
 		connection.Close()
@@ -193,7 +202,7 @@ func (t *Transport) vouch(holder trust.Identity, node string) error {
 	return holder.Covers(trust.Origin, t.options.Credentials.Site, node)
 }
 
-func awaitUpgrade(reader *bufio.Reader, request *http.Request) error {
+func awaitUpgrade(reader *bufio.Reader, request *http.Request, own clusterid.ID) error {
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
 		return err
@@ -203,7 +212,18 @@ func awaitUpgrade(reader *bufio.Reader, request *http.Request) error {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // the status will do without it
 		return refusal(response.Status + ": " + strings.TrimSpace(string(text)))
 	}
+	if theirs := clusterIDIn(response.Header); !own.Matches(theirs) {
+		return refusal(otherCluster(theirs, own))
+	}
 	return nil
+}
+
+func clusterIDIn(header http.Header) clusterid.ID {
+	return cmp.Or(clusterid.ID(header.Get(clusterIDHeader)), clusterid.Legacy)
+}
+
+func otherCluster(answering, calling clusterid.ID) string {
+	return fmt.Sprintf("that node's folder belongs to %s, and the caller's to %s: see `freshet status`", answering.Describe(), calling.Describe())
 }
 
 // watch closes a connection when ctx ends or it stalls.

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 func start(t *testing.T, cluster, name string) (*Transport, string) {
 	mux := http.NewServeMux()
 	transport := New(Options{
-		Cluster: cluster, Name: name, Log: slog.New(slog.DiscardHandler),
+		Cluster: cluster, ClusterID: anID, Name: name, Log: slog.New(slog.DiscardHandler),
 		Snapshot: func(_ context.Context, group int) (func(io.Writer) error, error) {
 			return func(w io.Writer) error { _, err := w.Write(make([]byte, group<<20)); return err }, nil
 		},
@@ -95,10 +96,12 @@ func TestANodeTakesNoOtherForTheOneThatItDialled(t *testing.T) {
 		server.TLS = held.Config()
 		server.StartTLS()
 		defer server.Close()
-		asker := New(Options{Name: "b", Credentials: credentials(trust.Origin, "b"), Log: slog.New(slog.DiscardHandler)}, http.NewServeMux())
+		asker := New(Options{Name: "b", ClusterID: anID, Credentials: credentials(trust.Origin, "b"), Log: slog.New(slog.DiscardHandler)}, http.NewServeMux())
 		defer asker.Close()
 		if _, _, err := asker.dial(t.Context(), "a", server.Listener.Addr().String(), snapshotPath, url.Values{}, time.Minute); !strings.Contains(fmt.Sprint(err), refusal) {
 			t.Errorf("got %v, want %s", err, refusal)
 		}
 	}
 }
+
+func anID() clusterid.ID { return clusterid.New([16]byte{1}) }

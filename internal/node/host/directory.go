@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -99,7 +101,7 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 }
 
 // follow keeps the tables' settings up to date until ctx ends. The caller owns the data folder.
-func (d *directory) follow(ctx context.Context) {
+func (d *directory) follow(ctx context.Context, own func() clusterid.ID) {
 	var relays []string
 	for _, relay := range d.description.Load().Relays {
 		relays = append(relays, relay.Address)
@@ -112,16 +114,16 @@ func (d *directory) follow(ctx context.Context) {
 		d.log.Warn("cannot remember the region's relays", "error", err)
 	}
 	for clock.Sleep(ctx, followEvery/2+rand.N(followEvery)) {
-		d.refresh(ctx)
+		d.refresh(ctx, own())
 	}
 }
 
-// refresh takes the tables of the first relay that answers.
-func (d *directory) refresh(ctx context.Context) {
+// refresh takes the tables of the first relay of the host's cluster that answers.
+func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 	for i, address := range d.relays {
 		next, known := d.describe(), d.description.Load()
 		told, err := d.askRelay(ctx, address)
-		if err != nil || told.Fingerprint != known.Fingerprint {
+		if err != nil || told.Fingerprint != known.Fingerprint || !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
 		d.relays[0], d.relays[i] = address, d.relays[0]

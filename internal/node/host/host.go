@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/link"
@@ -138,6 +139,7 @@ func advertised(chosen, bound string) (string, error) {
 // serve keeps feeds and lookups going until the host has drained.
 func (h *host) serve(stop context.Context) error {
 	h.port.Ready, h.port.Enter = h.ready, h.admit
+	h.port.CheckCluster = h.checkCluster
 	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
 	freshetv1.RegisterLookupServiceServer(h.port.GRPC, h)
 
@@ -184,7 +186,7 @@ func (h *host) hold(ctx context.Context) error {
 	h.shard.Store(held)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return held.Run(ctx) })
-	tasks.Go(func() error { h.directory.follow(ctx); return nil })
+	tasks.Go(func() error { h.directory.follow(ctx, held.Cluster.ID); return nil })
 	tasks.Go(func() error {
 		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.ready)
 		return nil
@@ -261,6 +263,14 @@ func (h *host) ready() error {
 	return held.Ready()
 }
 
+// checkCluster lets all pass while the host has no id, since it then refuses every lookup in the usual way.
+func (h *host) checkCluster(id clusterid.ID) error {
+	if held := h.shard.Load(); held != nil && held.Cluster.ID() != clusterid.None {
+		return held.Cluster.CheckCaller(id)
+	}
+	return nil
+}
+
 // Describe repeats what a relay said, with this host as the only one.
 func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	held := h.shard.Load()
@@ -276,6 +286,7 @@ func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (
 	}
 	description := h.directory.describe()
 	config.Overlay(description, held.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
+	held.Cluster.Describe(description)
 	description.Node, description.Role, description.Hosts = h.name, freshetv1.Role_ROLE_HOST, []*freshetv1.Host{self}
 	return description, nil
 }

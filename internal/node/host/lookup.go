@@ -61,6 +61,9 @@ func (h *host) find(name string) (*shard, row.Table, error) {
 	if held == nil {
 		return nil, 0, h.refuse(h.directory.waiting())
 	}
+	if err := held.Cluster.Trouble(); err != nil {
+		return nil, 0, h.refuse(err)
+	}
 	if table, recorded := held.Replica.Catalog().Table(name); recorded {
 		return held, table, nil
 	}

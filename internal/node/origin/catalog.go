@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -44,7 +45,7 @@ var errNoCatalog = status.Error(codes.Unavailable, noCatalog)
 // Catalog is part of the CatalogService.
 func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.CatalogResponse, error) {
 	response := &report.CatalogResponse{
-		Cluster: o.self.Cluster, Node: o.self.Name,
+		Cluster: o.self.Cluster, ClusterId: string(o.cluster.ID()), Node: o.self.Name,
 		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(),
 	}
 	tables, complete := o.replica.TablesHeld()
@@ -121,7 +122,7 @@ func (o *origin) askForCatalog(ctx context.Context, others *siblings, node confi
 	if err := errors.Join(recordedErr, fileErr); err != nil {
 		return nil, nil, err
 	}
-	if answer.Cluster != o.self.Cluster || answer.Node != node.Name || file == nil {
+	if answer.Cluster != o.self.Cluster || !o.cluster.ID().Matches(clusterid.ID(answer.ClusterId)) || answer.Node != node.Name || file == nil {
 		return nil, nil, fmt.Errorf("%s is not %s of this cluster", node.Address, node.Name)
 	}
 	o.replica.Learn(recorded)

@@ -21,7 +21,7 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
 	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: trouble}
 	monitor := status.NewOrigin(node,
-		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
 	return monitor
@@ -80,7 +80,15 @@ func (s *siblings) close() {
 	}
 }
 
+const dialPatience = 2 * time.Second
+
+// dial reaches an origin node whatever its cluster id, as asking for that id must.
 func (o *origin) dial(address string) (*grpc.ClientConn, error) {
-	const patience = 2 * time.Second
-	return trust.Dial(trust.Origin, address, patience, o.credentials.DialOption())
+	return trust.Dial(trust.Origin, address, dialPatience, o.credentials.DialOption())
+}
+
+// dialInCluster is for the calls that this node passes on, which must not end up in another cluster.
+func (o *origin) dialInCluster(address string) (*grpc.ClientConn, error) {
+	own := trust.InCluster(func() string { return string(o.cluster.ID()) })
+	return trust.Dial(trust.Origin, address, dialPatience, o.credentials.DialOption(), own)
 }

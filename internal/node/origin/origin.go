@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -66,6 +67,8 @@ type origin struct {
 	credentials *trust.Credentials
 	replica     *replica.Node
 	exchange    *link.Exchange
+	cluster     *idcheck.Checker
+	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
 	groups      groups
 	// leaders passes on the calls of clients that do not find leaders themselves.
@@ -97,20 +100,22 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	claim, err := disk.Claim(folder, disk.Identity{
+	claim, id, err := disk.Claim(folder, disk.Identity{
 		Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
-	})
+	}, group.FilePrefixes...)
 	if err != nil {
 		return err
 	}
 	defer claim.Close()
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
+	o.enrol(folder, id)
 	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
 		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.MaxConcurrentStreams(callsPerConnection), grpc.WaitForHandlers(true))
 	if err != nil {
 		return err
 	}
+	listener.Refuse, listener.CheckCluster = o.refuse, o.cluster.CheckCaller
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -137,6 +142,10 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 }
 
 func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
+	founding, err := wasFounding(folder)
+	if err != nil {
+		return err
+	}
 	machines := make([]group.Machine, o.shape.Groups)
 	for number := range machines {
 		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
@@ -144,11 +153,11 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		machines[number] = o.ledgers[number]
 	}
 	o.groups.Transport = transport.New(transport.Options{
-		Cluster: o.self.Cluster, Name: o.self.Name, Credentials: o.credentials,
+		Cluster: o.self.Cluster, ClusterID: o.cluster.ID, Name: o.self.Name, Credentials: o.credentials,
 		Receive: o.groups.receive, Snapshot: o.groups.snapshot, Log: o.log,
 	}, listener.HTTP)
 	return o.groups.open(group.Options{
-		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log,
+		Name: o.self.Name, Machines: machines, Folder: folder, Log: o.log, MayFound: founding,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CheckpointBytes: checkpointBytes,
 		LongestRest:     3 * o.watcher.Current().Staleness.Target, // as on relays and hosts
@@ -159,7 +168,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 
 func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	o.apply(o.watcher.Current())
-	o.leaders = leader.NewFinder(config.Addresses(o.watcher.Current().Origin.Nodes), o.dial)
+	o.leaders = leader.NewFinder(config.Addresses(o.watcher.Current().Origin.Nodes), o.dialInCluster)
 	defer o.leaders.Close()
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, o)
 	freshetv1.RegisterPublishServiceServer(listener.GRPC, o)
@@ -171,6 +180,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	defer others.close()
 	monitor := o.newMonitor(listener, others)
 	listener.Ready = o.ready
+	o.enrolment.gather = monitor.Gather
 
 	// The node outlives ctx by as long as it takes to pass on its groups.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -180,6 +190,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return listener.Serve(life) })
 	tasks.Go(func() error { return o.exchange.Run(life, listener.Feeds) })
 	tasks.Go(func() error { return o.tick(life) })
+	tasks.Go(func() error { return o.enrolment.run(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
@@ -231,6 +242,9 @@ func (o *origin) apply(cluster *config.Config) {
 }
 
 func (o *origin) ready() error {
+	if err := o.cluster.Trouble(); err != nil {
+		return err
+	}
 	for _, s := range o.groups.status() {
 		if s.Waiting != "" {
 			return fmt.Errorf("group %d: %s", s.Group, s.Waiting)
@@ -242,7 +256,11 @@ func (o *origin) ready() error {
 // Describe tells clients the shape of the cluster.
 func (o *origin) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := o.watcher.Current().Describe(o.self.Name)
+	o.cluster.Describe(description)
 	if !config.Overlay(description, o.replica.Catalog(), request) {
+		if err := o.cluster.Trouble(); err != nil {
+			return nil, o.notReady(err)
+		}
 		return nil, errNoCatalog
 	}
 	grids := describeGrids(o.grids())

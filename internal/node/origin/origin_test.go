@@ -53,6 +53,8 @@ func startOrigin(t testing.TB) (_ *client.Publisher, address string) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	_, err := client.Init(ctx, []string{addresses[0].(string)}, client.InitOptions{AbandonRegions: true})
+	must(err)
 	publisher, err := client.NewPublisher(ctx, []string{addresses[0].(string)}, "trainer")
 	must(err)
 	t.Cleanup(func() { publisher.Close() })

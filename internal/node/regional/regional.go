@@ -15,7 +15,9 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/node/status"
@@ -45,6 +47,7 @@ type Node struct {
 	Replica  *replica.Node
 	Exchange *link.Exchange
 	Cache    *checkpoint.Cache
+	Cluster  *idcheck.Checker
 
 	options Options
 	log     *slog.Logger
@@ -65,6 +68,11 @@ func Open(options Options) (*Node, error) {
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
 	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
+	n.Cluster = idcheck.New(options.Replica.Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
+		cache.SetClusterID(id)
+		return nil // the cache writes no rows until it has written the id
+	}, log)
+	n.Exchange.Cluster = n.Cluster
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
@@ -91,6 +99,9 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 func (n *Node) Ready() error {
 	if !n.loaded.Load() {
 		return errLoading
+	}
+	if err := n.Cluster.Trouble(); err != nil {
+		return err
 	}
 	return n.Replica.Ready(clock.Now())
 }
@@ -141,6 +152,7 @@ func (n *Node) logReadiness(ctx context.Context) {
 		err := n.Ready()
 		if err == nil && !wasReady {
 			n.log.Info("ready")
+			n.Cluster.NoteReady()
 		} else if err != nil && wasReady {
 			n.log.Warn("no longer ready", "reason", err)
 		}

@@ -33,13 +33,13 @@ type catalogCache struct {
 	node   *replica.Node
 	folder disk.FS
 	// label names the cluster, so that another's file is not read.
-	label string
+	label func() string
 	log   *slog.Logger
 }
 
 func (c catalogCache) load() {
 	var encoded []byte
-	err := checkpoint.Read(c.folder, catalogFile, c.label, func(r io.Reader) (err error) {
+	err := checkpoint.Read(c.folder, catalogFile, c.label(), func(r io.Reader) (err error) {
 		encoded, err = io.ReadAll(r)
 		return err
 	})
@@ -56,18 +56,19 @@ func (c catalogCache) load() {
 // keepSaved saves each change until ctx ends. It keeps trying on a full disk, which the checkpoints report.
 func (c catalogCache) keepSaved(ctx context.Context) {
 	var saved *catalog.Catalog
+	var savedLabel string
 	for running := true; running; {
 		running = clock.Sleep(ctx, saveCatalogEvery)
-		known := c.node.Catalog()
-		if known == saved {
+		known, label := c.node.Catalog(), c.label()
+		if known == nil || known == saved && label == savedLabel {
 			continue
 		}
-		err := checkpoint.Write(c.folder, catalogFile, c.label, func(w io.Writer) error {
+		err := checkpoint.Write(c.folder, catalogFile, label, func(w io.Writer) error {
 			_, err := w.Write(known.Encode())
 			return err
 		})
 		if err == nil {
-			saved = known
+			saved, savedLabel = known, label
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
@@ -19,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -77,7 +80,7 @@ func Run(ctx context.Context, options Options) error {
 	if r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	r.catalog = catalogCache{node: r.node.Replica, folder: folder, label: watcher.Current().Fingerprint(), log: options.Log}
+	r.catalog = catalogCache{node: r.node.Replica, folder: folder, label: r.catalogLabel, log: options.Log}
 	r.catalog.load()
 	watcher.Recorded = r.node.Replica.Catalog
 	options.Log.Info("started", "region", r.region.Name, "address", listener.Address())
@@ -86,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 
 func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	r.apply(r.watcher.Current())
-	listener.Ready = r.node.Ready
+	listener.Ready, listener.CheckCluster = r.node.Ready, r.node.Cluster.CheckCaller
 	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), r.watcher.Current().Partitions)
 	listener.Metrics.MustRegister(r.monitor.Gauge())
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
@@ -180,11 +183,19 @@ func (r *relay) peers(cluster *config.Config) []link.Remote {
 // Describe tells hosts and clients the shape of the cluster.
 func (r *relay) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := r.watcher.Current().Describe(r.self.Name)
+	if r.node.Cluster.Claim().Standing == clusterid.Foreign {
+		return nil, grpcstatus.Errorf(codes.Unavailable, "%s is not ready: %v", r.self.Name, r.node.Cluster.Trouble())
+	}
 	if !config.Overlay(description, r.node.Replica.Catalog(), request) {
 		return nil, errNoCatalog
 	}
+	r.node.Cluster.Describe(description)
 	if !request.WithoutHosts {
 		description.Hosts = r.monitor.Hosts()
 	}
 	return description, nil
+}
+
+func (r *relay) catalogLabel() string {
+	return r.watcher.Current().Fingerprint() + ", " + r.node.Cluster.ID().Describe()
 }

@@ -39,6 +39,7 @@ type merger struct {
 }
 
 func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.StatusResponse {
+	id, reports := withoutForeign(reports)
 	m := &merger{
 		cluster: cluster,
 		origins: map[string]*report.ReportResponse{},
@@ -46,9 +47,10 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 		silent:  newestOf(reports, (*report.ReportResponse).GetSilentRelays),
 		senders: map[string][]*report.Sender{},
 		status: &freshetv1.StatusResponse{
-			Cluster: cluster.Cluster,
-			Target:  durationpb.New(cluster.Staleness.Target),
-			Bound:   durationpb.New(cluster.Staleness.Bound),
+			Cluster:   cluster.Cluster,
+			ClusterId: string(id),
+			Target:    durationpb.New(cluster.Staleness.Target),
+			Bound:     durationpb.New(cluster.Staleness.Bound),
 		},
 	}
 	for _, origin := range reports {
@@ -60,6 +62,8 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 			m.addSender(region.Name, m.relays[node.Name].GetSender())
 		}
 	}
+	m.warnOfOriginIDs(id)
+	m.warnOfRefusedRelays(id)
 	m.addOrigins()
 	for group := range cluster.Groups {
 		m.addGroup(uint32(group))
@@ -174,6 +178,7 @@ func (m *merger) addRegion(configured config.Region) {
 	unfed := m.addBacklog(region)
 	m.status.Regions = append(m.status.Regions, region)
 
+	m.warnOfRefusedPeers(configured.Relays)
 	if m.warnOfRelays(region, silent); region.RelaysUp > 0 {
 		m.warnOfAge(region, unfed)
 		m.warnOfHosts(region, held.unserved(), hosts)

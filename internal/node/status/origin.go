@@ -37,6 +37,8 @@ type OriginOptions struct {
 	Config func() *config.Config
 	// Groups describes the node's part in each of its Raft groups.
 	Groups func() []*report.Group
+	// Enrolment describes the node's cluster id.
+	Enrolment func() *report.Enrolment
 	// Audit compares the members of the groups that the node leads, and then what they feed.
 	Audit func()
 	// Connect returns a lasting connection to an origin node, which may be this one.
@@ -65,6 +67,7 @@ func (o *Origin) Run(ctx context.Context) {
 func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportResponse, error) {
 	now := clock.Now()
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
+	response.Enrolment = o.options.Enrolment()
 	o.relays.hear(now, o.node.Replica.Status(now).Peers)
 	response.Relays, response.SilentRelays = o.relays.reports(now)
 	return response, nil
@@ -94,11 +97,11 @@ type statusRound struct {
 
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
-	return statusRound{began, merge(o.options.Config(), o.gather(context.Background()))}, nil
+	return statusRound{began, merge(o.options.Config(), o.Gather(context.Background()))}, nil
 }
 
-// gather returns the reports of the origin nodes that are up.
-func (o *Origin) gather(ctx context.Context) []*report.ReportResponse {
+// Gather returns the reports of the origin nodes that are up.
+func (o *Origin) Gather(ctx context.Context) []*report.ReportResponse {
 	return askAll(ctx, o.options, report.ReportServiceClient.Report, &report.ReportRequest{})
 }
 

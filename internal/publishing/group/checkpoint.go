@@ -19,6 +19,8 @@ const (
 	// overdueFactor times the usual growth, and the node takes no more proposals.
 	overdueFactor  = 8
 	maxHeaderBytes = 64 << 10
+
+	checkpointPrefix = "group-"
 )
 
 // rounds paces checkpoints. A round starts a segment, saves each group in turn, and
@@ -132,7 +134,7 @@ func readImageHeader(r io.Reader) (h imageHeader, err error) {
 	return h, json.Unmarshal(text, &h)
 }
 
-func (g *group) checkpointName() string { return fmt.Sprintf("group-%d", g.number) }
+func (g *group) checkpointName() string { return fmt.Sprint(checkpointPrefix, g.number) }
 
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {

@@ -26,6 +26,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -39,12 +40,17 @@ var (
 	ErrBusy = errors.New("the group is taking no more for now")
 )
 
+// FilePrefixes begin the names of the files in which a node keeps its groups.
+var FilePrefixes = []string{wal.SegmentPrefix, checkpointPrefix}
+
 // Options describes a node.
 type Options struct {
 	Name string
 	// Nodes names all origin nodes. Its order places the groups when they are
 	// founded; from then on each group's roster does.
 	Nodes []string
+	// MayFound lets the node found the groups that no node has ever held. See Node.SetMayFound.
+	MayFound bool
 	// Machines holds a state machine for each group.
 	Machines []Machine
 	Folder   disk.FS

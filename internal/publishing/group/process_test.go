@@ -66,7 +66,7 @@ func (m *machine) start() {
 	})
 	m.replicas = append(m.replicas, rows)
 	options := group.Options{
-		Name: m.name, Nodes: m.names, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
+		Name: m.name, Nodes: m.names, MayFound: true, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
 	}
 	if m.bug.wrapDisk != nil {

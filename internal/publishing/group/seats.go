@@ -12,8 +12,8 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
-// seekSeat is for a node without a member. An empty folder alone founds nothing:
-// every other node must have said that it holds nothing of the group, and lost nothing.
+// seekSeat is for a node without a member. An empty folder alone founds nothing: an operator must have
+// asked for a new cluster, and every other node must have said that it holds nothing of the group, and lost nothing.
 func (g *group) seekSeat() (waiting string) {
 	nodes := g.node.options.Nodes
 	fresh := !g.lost && g.known.Generation <= 1
@@ -38,6 +38,8 @@ func (g *group) seekSeat() (waiting string) {
 		g.log.Info("joining the group as a learner", "id", g.claim)
 		g.seat(charter{ID: g.claim, Roster: r}).admitted = true // a new id has nothing to forget
 		return ""
+	case fresh && len(missing) == 0 && !g.node.options.MayFound:
+		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
 	case fresh && len(missing) == 0:
 		g.log.Info("founding the group", "members", r.describe())
 		g.onMachine(g.machine.Reset, nil)
@@ -51,6 +53,26 @@ func (g *group) seekSeat() (waiting string) {
 	}
 	return "it holds none of the group's data, and needs the other two members to elect a leader and take it in: " +
 		"start them, or if one has lost its data too see `freshet override`"
+}
+
+// SetMayFound says whether the cluster is new, so that groups without data may be founded.
+func (n *Node) SetMayFound(may bool) { n.options.MayFound = may }
+
+// MayFound returns what was last set.
+func (n *Node) MayFound() bool { return n.options.MayFound }
+
+// Founded reports whether every group is known to have had a leader.
+func (n *Node) Founded() bool {
+	for _, g := range n.groups {
+		led := g.member != nil && g.member.last.Index > founding.Index
+		for _, a := range g.answers {
+			led = led || a.Last.Index > founding.Index
+		}
+		if !led {
+			return false
+		}
+	}
+	return true
 }
 
 // grantClaim puts a new id in a node's seat, as a learner.

@@ -207,4 +207,4 @@ func (l *Log) file(segment uint64) disk.File {
 	return l.files[segment]
 }
 
-func segmentName(segment uint64) string { return fmt.Sprintf("%s%012d", segmentPrefix, segment) }
+func segmentName(segment uint64) string { return fmt.Sprintf("%s%012d", SegmentPrefix, segment) }

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	segmentPrefix = "log-"
+	// SegmentPrefix begins the name of each file of the log.
+	SegmentPrefix = "log-"
 	damagedPrefix = "damaged-"
 	bufferBytes   = 64 << 10
 )
@@ -72,10 +73,10 @@ func (l *Log) recover() (Contents, error) {
 	var segments []uint64
 	var damaged []string
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimPrefix(name, segmentPrefix), 10, 63); err == nil && name == segmentName(number) {
+		if number, err := strconv.ParseUint(strings.TrimPrefix(name, SegmentPrefix), 10, 63); err == nil && name == segmentName(number) {
 			segments = append(segments, number)
 			l.segment = number
-		} else if strings.HasPrefix(name, damagedPrefix+segmentPrefix) {
+		} else if strings.HasPrefix(name, damagedPrefix+SegmentPrefix) {
 			damaged = append(damaged, name)
 		}
 	}

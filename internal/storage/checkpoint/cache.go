@@ -6,9 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -34,6 +36,10 @@ type Cache struct {
 	target time.Duration
 	log    *slog.Logger
 	lock   io.Closer
+
+	signing sync.Mutex // guards the next two
+	id      clusterid.ID
+	// signed says that the folder has its owner's name and id. No rows are written before that.
 	signed bool
 
 	mu     sync.Mutex // guards the fields below, and each file's failure
@@ -42,8 +48,9 @@ type Cache struct {
 }
 
 type file struct {
-	name, label string
-	copy        Copy
+	name      string
+	partition partition.ID
+	copy      Copy
 	schedule
 	// failure is why the last save failed, if it did.
 	failure error
@@ -59,6 +66,13 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 		return nil, fmt.Errorf("data folder %s: %w", folder, err)
 	}
 	c := &Cache{folder: folder, self: self, target: target, log: log, lock: lock, files: make([]*file, self.Partitions)}
+	c.id, err = disk.ReadClusterID(folder, filePrefix)
+	if errors.Is(err, disk.ErrUnknownCluster) {
+		err = c.setAside(err)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w", folder, err), lock.Close())
+	}
 	if err = c.sign(); errors.Is(err, disk.ErrForeign) {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -68,13 +82,53 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 	return c, nil
 }
 
+// setAside has the node start empty, without deleting rows that may be some cluster's last.
+func (c *Cache) setAside(cause error) error {
+	c.log.Warn("set the data folder's rows aside; delete those files if other nodes hold them", "files", asidePrefix+"*", "reason", cause)
+	names, err := c.folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, filePrefix) {
+			err = errors.Join(err, c.folder.Rename(name, asidePrefix+name))
+		}
+	}
+	if err = errors.Join(err, c.folder.SyncFolder()); err != nil {
+		return err
+	}
+	return disk.RemoveClusterID(c.folder)
+}
+
+// ClusterID returns the id of the cluster whose rows the folder holds.
+func (c *Cache) ClusterID() clusterid.ID {
+	c.signing.Lock()
+	defer c.signing.Unlock()
+	return c.id
+}
+
+// SetClusterID writes the id that the node has taken. If the disk fails, each later save tries that again first.
+func (c *Cache) SetClusterID(id clusterid.ID) {
+	c.signing.Lock()
+	c.id, c.signed = id, false
+	c.signing.Unlock()
+	if err := c.sign(); err != nil {
+		c.log.Warn("cannot write to the data folder; going on without it", "error", err)
+	}
+}
+
 // sign may replace a damaged identity, because each file's label keeps out
 // the rows of another cluster, and those of another node are as good as any.
 func (c *Cache) sign() error {
+	c.signing.Lock()
+	defer c.signing.Unlock()
+	if c.signed {
+		return nil
+	}
 	err := disk.Sign(c.folder, c.self)
 	if errors.Is(err, disk.ErrDamaged) {
 		c.discard(disk.IdentityFile, disk.ErrDamaged)
 		err = disk.Sign(c.folder, c.self)
+	}
+	if err == nil {
+		err = disk.WriteClusterID(c.folder, c.id)
 	}
 	c.signed = err == nil
 	return err
@@ -85,13 +139,8 @@ func (c *Cache) Close() error { return c.lock.Close() }
 
 // Load fills a copy from its file, if there is a whole one, and keeps it saved from now on.
 func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
-	f := &file{
-		name:     fmt.Sprintf("partition-%04d", p),
-		label:    fmt.Sprintf("%s: partition %d of %d in %d groups", c.self.Cluster, p, c.self.Partitions, c.self.Groups),
-		copy:     copy,
-		schedule: schedule{last: now},
-	}
-	err := Read(c.folder, f.name, f.label, func(r io.Reader) error { return copy.Load(now, r) })
+	f := &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}}
+	err := ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.discard(f.name, err)
 	}
@@ -161,13 +210,12 @@ func (c *Cache) save(f *file) {
 }
 
 func (c *Cache) write(f *file) (written uint64, err error) {
-	if !c.signed {
-		if err := c.sign(); err != nil {
-			return 0, err
-		}
+	id := c.ClusterID() // before signing, so that no file has an id that the folder lacks
+	if err := c.sign(); err != nil {
+		return 0, err
 	}
 	var frontier row.Version
-	err = Write(c.folder, f.name, f.label, func(w io.Writer) (err error) {
+	err = Write(c.folder, f.name, label(c.self, id, f.partition), func(w io.Writer) (err error) {
 		frontier, err = f.copy.Save(countingWriter{w, &written})
 		return err
 	})

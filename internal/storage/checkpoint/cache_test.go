@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -35,6 +36,9 @@ func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 	cache, err := OpenCache(folder, self, target, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
+	}
+	if cache.ClusterID() == clusterid.None {
+		cache.SetClusterID(clusterid.New([16]byte{1}))
 	}
 	copies := replica.New(replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target})
 	t.Cleanup(copies.Close)
@@ -78,7 +82,7 @@ func TestACrashAtEveryWriteKeepsWhatWasSaved(t *testing.T) {
 			if got := restarted.version(t); got != saved && got != saved+1 || restarted.Totals().Discarded > 0 {
 				t.Fatalf("version %d was saved, and %d came back with %+v", saved, got, restarted.Totals())
 			}
-			if names, _ := restarted.folder.List(); len(names) > 2 {
+			if names, _ := restarted.folder.List(); len(names) > 3 { // the checkpoint, and the cluster's id twice
 				t.Fatalf("the folder holds %v", names)
 			}
 		}

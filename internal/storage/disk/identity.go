@@ -9,6 +9,8 @@ import (
 	"io/fs"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 )
 
 const (
@@ -40,18 +42,32 @@ type Identity struct {
 type signature struct {
 	Format int `json:"format"`
 	Identity
+	// ClusterID is absent from folders that were signed before there were ids.
+	ClusterID *clusterid.ID `json:"cluster_id,omitempty"`
 }
 
-// Claim locks a folder and signs it. Closing the result unlocks it.
-func Claim(folder FS, self Identity) (io.Closer, error) {
-	lock, err := folder.Lock()
+// Claim locks a folder, signs it, and returns its cluster id, as ReadClusterID
+// does. Closing the lock frees the folder.
+func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id clusterid.ID, err error) {
+	if lock, err = folder.Lock(); err != nil {
+		return nil, id, fmt.Errorf("data folder %s: %w", folder, err)
+	}
+	id, err = ReadClusterID(folder, dataPrefixes...)
+	if errors.Is(err, ErrUnknownCluster) {
+		err = fmt.Errorf("data folder %s: %w. If other nodes hold the data, empty the folder. If this is the last copy, "+
+			"delete %s and any %s*, and make an empty file named %sID, with the id that a relay's folder has, or `%s` if that has none",
+			folder, err, IdentityFile, markerPrefix, markerPrefix, clusterid.Legacy)
+	}
+	if err == nil {
+		err = Sign(folder, self)
+	}
+	if err == nil {
+		err = WriteClusterID(folder, id)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("data folder %s: %w", folder, err)
+		return nil, id, errors.Join(err, lock.Close())
 	}
-	if err := Sign(folder, self); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
+	return lock, id, nil
 }
 
 // Sign checks that a folder is self's, and makes it so if it is nobody's.
@@ -60,7 +76,7 @@ func Sign(folder FS, self Identity) error {
 	found, err := readSignature(folder)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = Replace(folder, IdentityFile, signature{format, self}.writeTo)
+		err = Replace(folder, IdentityFile, signature{format, self, new(clusterid.None)}.writeTo)
 	case errors.Is(err, ErrDamaged):
 		err = fmt.Errorf("%s is %w: if the folder is this node's, delete that file", IdentityFile, err)
 	case err == nil:

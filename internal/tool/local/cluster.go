@@ -26,6 +26,9 @@ import (
 // OriginSite is the name of the training site.
 const OriginSite = "training"
 
+// initPatience is for a machine that is very busy.
+const initPatience = 3 * time.Minute
+
 // Plan says what to run.
 type Plan struct {
 	Binary string // the freshet command
@@ -38,6 +41,8 @@ type Plan struct {
 	// Cuttable runs the regions' links through this process, for SetCut.
 	Cuttable bool
 	TLS      bool
+	// NoInit leaves `freshet init` to the caller.
+	NoInit bool
 	// Settings is the configuration apart from its origin, regions and links.
 	Settings string
 }
@@ -56,7 +61,7 @@ type Cluster struct {
 	clients map[trust.Role]*trust.Credentials
 }
 
-// Start starts every node, and returns without waiting for any to be ready.
+// Start starts every node and begins the cluster. It returns without waiting for any relay or host to be ready.
 func Start(plan Plan) (*Cluster, error) {
 	c := &Cluster{
 		ConfigPath: filepath.Join(plan.Folder, "freshet.yaml"),
@@ -75,7 +80,26 @@ func Start(plan Plan) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	if plan.NoInit {
+		return c, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), initPatience)
+	defer cancel()
+	if err := c.Init(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
 	return c, nil
+}
+
+// Init does as `freshet init`, but gives up as soon as a process stops by itself.
+func (c *Cluster) Init(ctx context.Context) error {
+	return c.Await(ctx, func() error {
+		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := client.Init(attempt, Addresses(c.Origins), client.InitOptions{}, c.As(trust.Operator))
+		return err
+	})
 }
 
 func (c *Cluster) layOut() (failure error) {

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from freshet.credentials import Credentials
 from freshet.errors import FreshetError
-from freshet.node import Node, describe
+from freshet.node import ClusterPin, Node, describe
 from freshet.table import Table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
@@ -43,7 +43,8 @@ class Discovery:
 
     def __init__(self, relays: list[str], credentials: Credentials) -> None:
         self._credentials, self._current = credentials, credentials.current()
-        self._relays = {address: Node(address, "relay", self._current) for address in relays}
+        self._pin = ClusterPin()
+        self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
@@ -55,6 +56,9 @@ class Discovery:
         self._renew()
         known = len(self._relays)
         descriptions = describe(list(self._relays.values()), timeout, linger=_LINGER)
+        if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
+            self._pin.id = cluster
+            return self.refresh(timeout)  # Relays of other clusters now refuse to answer.
         first = descriptions[0]
         tables: dict[str, Table] = {}
         for description in descriptions:
@@ -80,9 +84,9 @@ class Discovery:
         if credentials is self._current:
             return
         self._current, old = credentials, self._nodes()
-        self._relays = {address: Node(address, "relay", credentials) for address in self._relays}
+        self._relays = {address: Node(address, "relay", credentials, self._pin) for address in self._relays}
         for address, host in self._hosts.items():
-            host.node = Node(address, "host", credentials)
+            host.node = Node(address, "host", credentials, self._pin)
         for node in old:
             node.close()  # The lookups that this cuts short are sent again.
 
@@ -92,10 +96,10 @@ class Discovery:
     def _learn(self, description: DescribeResponse) -> None:
         for relay in description.relays:
             if relay.address not in self._relays:
-                self._relays[relay.address] = Node(relay.address, "relay", self._current)
+                self._relays[relay.address] = Node(relay.address, "relay", self._current, self._pin)
         for listed in description.hosts:
             if listed.address not in self._hosts:
-                self._hosts[listed.address] = Host(Node(listed.address, "host", self._current))
+                self._hosts[listed.address] = Host(Node(listed.address, "host", self._current, self._pin))
             host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
             host.listed = time.monotonic()
             if index < count:
@@ -110,3 +114,11 @@ class Discovery:
         distinct: dict[tuple[Host, ...], int] = {}
         places = [distinct.setdefault(tuple(hosts), len(distinct)) for hosts in holders]
         return Routes(tables, list(distinct), np.array(places, np.uint16))
+
+
+def _vouched_cluster(relays: list[DescribeResponse]) -> str:
+    """Returns the id that a relay vouches for, or under which it has a ready host, as after a restart in a cut."""
+    for relay in relays:
+        if not relay.cluster_id_doubt or any(host.ready for host in relay.hosts):
+            return relay.cluster_id
+    return ""

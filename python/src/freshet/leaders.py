@@ -15,7 +15,7 @@ import grpc
 from freshet.credentials import Credentials
 from freshet.errors import transient
 from freshet.grid import Grid
-from freshet.node import Node, Stream
+from freshet.node import ClusterPin, Node, Stream
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
 #: How long a node may say nothing before it is dialled afresh. After a cut, TCP can take far longer to try again.
@@ -36,8 +36,8 @@ class _Watch:
 class Leaders:
     """Safe for concurrent use."""
 
-    def __init__(self, addresses: Iterable[str], credentials: Credentials) -> None:
-        self._credentials = credentials
+    def __init__(self, addresses: Iterable[str], credentials: Credentials, pin: ClusterPin | None = None) -> None:
+        self._credentials, self._pin = credentials, pin
         self._closed = threading.Event()
         self._changed = threading.Condition()  # guards what follows
         self._watches: dict[str, _Watch] = {}
@@ -116,7 +116,7 @@ class Leaders:
 
     def _follow(self, address: str) -> None:
         while not self._closed.is_set():
-            with contextlib.closing(Node(address, "origin", self._credentials.current())) as node:
+            with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin)) as node:
                 refusal = None
                 try:
                     self._listen(_Watch(node, node.watch_leaders()))

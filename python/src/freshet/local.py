@@ -71,6 +71,7 @@ class Cluster:
             self._configure({"tables": tables, **(settings or {})}, budget, shards)
             for process in self.processes():
                 process.start()
+            self.init()
             self.wait_until_ready()
         except BaseException:
             self.close()
@@ -93,6 +94,13 @@ class Cluster:
 
     def credentials(self, role: str) -> Path | None:
         return self.folder / "certs" / role if self._tls else None
+
+    def init(self) -> None:
+        """Runs `freshet init`, which a cluster on empty folders waits for."""
+        command = [_command(), "init", "--config", str(self.config), "--tls", str(self.credentials("operator") or "")]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise FreshetError(f"{done.stderr}{self.origins[0].name} says: {self.origins[0].log.read_text()[-2000:]}")
 
     def wait_until_ready(self, timeout: float = 120) -> None:
         """Waits until every host is ready, by its own word and by both relays', which is a second or two old."""

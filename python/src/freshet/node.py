@@ -2,6 +2,7 @@
 
 import queue
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
 import grpc
@@ -43,13 +44,26 @@ def list_addresses(addresses: str | Sequence[str]) -> list[str]:
     return listed
 
 
+@dataclass
+class ClusterPin:
+    """The id of the cluster that a client stays with. Once it is set, nodes of any other refuse the client's calls."""
+
+    id: str = ""
+
+    def header(self) -> tuple[tuple[str, str], ...]:
+        return (("freshet-cluster-id", self.id),) if self.id else ()
+
+
 class Node:
     """Connects when first used. Once closed, its calls end as cancelled and new ones raise ValueError."""
 
-    def __init__(self, address: str, role: NodeRole, credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(
+        self, address: str, role: NodeRole, credentials: grpc.ChannelCredentials | None, pin: ClusterPin | None = None
+    ) -> None:
         self.address = address
         self.role = role
         self._credentials = credentials
+        self._pin = pin or ClusterPin()
         if credentials is None:
             self._channel = grpc.insecure_channel(address, _OPTIONS)
         else:  # A certificate names its node's role, and not its address.
@@ -60,22 +74,23 @@ class Node:
         self._channel.close()
 
     def redial(self) -> "Node":
-        return Node(self.address, self.role, self._credentials)
+        return Node(self.address, self.role, self._credentials, self._pin)
 
     def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
         call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
-        return call.future(DescribeRequest(), timeout)
+        return call.future(DescribeRequest(), timeout, self._pin.header())
 
     def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
-        return self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse)).future(request)
+        call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
+        return call.future(request, metadata=self._pin.header())
 
     def watch_leaders(self) -> Stream[WatchLeadersResponse]:
         call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
-        return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest()))
+        return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest(), metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
         call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
-        return cast(Stream[PublishToGroupResponse], call(requests))
+        return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
 
 
 def _method(name: str, answer: Any) -> tuple[str, Any, Any]:
@@ -106,10 +121,13 @@ def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[De
             failures.append(f"{node.address}: {explain(error)}")
             silent |= transient(error) and not distrust(error)
             continue
-        if answer.role == Role.Value(f"ROLE_{node.role.upper()}"):
-            answers.append(answer)
-        else:
+        if answer.role != Role.Value(f"ROLE_{node.role.upper()}"):
             failures.append(f"{node.address} is {answer.node}: give the address of one of the {node.role} nodes")
+        elif node.role == "origin" and answer.cluster_id_doubt:  # It may have been started on the wrong folder.
+            failures.append(f"{answer.node} is not ready: {answer.cluster_id_doubt}")
+            silent = True
+        else:
+            answers.append(answer)
     for call in calls:
         call.cancel()
     if not answers:

@@ -16,7 +16,7 @@ from freshet.credentials import Credentials, Folder
 from freshet.grid import Grid
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
-from freshet.node import Node, SilentError, describe, list_addresses
+from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Stamp
@@ -67,10 +67,12 @@ class Publisher:
     ) -> None:
         self.timeout = timeout
         self._credentials = Credentials(tls)
-        self._leaders = Leaders(list_addresses(origins), self._credentials)
+        self._pin = ClusterPin()
+        description = self._describe(list_addresses(origins))
+        self._pin.id = description.cluster_id
+        self._leaders = Leaders(list_addresses(origins), self._credentials, self._pin)
         self._lanes: list[Lane] = []
         try:
-            description = self._describe()
             self._partitions = description.partitions
             self._lanes = [Lane(group, self._leaders) for group in range(description.groups)]
             self._stamp = self._open(writer)
@@ -93,7 +95,7 @@ class Publisher:
     def table(self, name: str) -> Table:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
         if name not in self._tables:
-            self._describe()
+            self._describe(self._leaders.addresses())
         return find_table(self._tables, name)
 
     def grid(self, table: str) -> Grid:
@@ -171,10 +173,10 @@ class Publisher:
         self._lanes[request.group].push(part)
         return part.answer
 
-    def _describe(self) -> DescribeResponse:
+    def _describe(self, addresses: list[str]) -> DescribeResponse:
         deadline = self._deadline()
         with contextlib.ExitStack() as stack:
-            nodes = [Node(address, "origin", self._credentials.current()) for address in self._leaders.addresses()]
+            nodes = [Node(address, "origin", self._credentials.current(), self._pin) for address in addresses]
             for node in nodes:
                 stack.callback(node.close)
             while True:

@@ -62,9 +62,10 @@ func (*CatalogRequest) Descriptor() ([]byte, []int) {
 }
 
 type CatalogResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Encoded catalogs: what the node knows to be recorded, and what its file would have recorded.
 	Recorded []byte `protobuf:"bytes,3,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	File     []byte `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
@@ -103,6 +104,13 @@ func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
 func (*CatalogResponse) Descriptor() ([]byte, []int) {
 	return file_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CatalogResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 func (x *CatalogResponse) GetCluster() string {
@@ -264,7 +272,9 @@ type ReportResponse struct {
 	// The last report of each relay that has fallen silent.
 	SilentRelays []*Relay `protobuf:"bytes,4,rep,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`
 	// For how many tenths of a second the node has been listening.
-	Uptime        int32 `protobuf:"zigzag32,5,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	Uptime int32 `protobuf:"zigzag32,5,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// Absent if the node's release has no cluster ids.
+	Enrolment     *Enrolment `protobuf:"bytes,40,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +344,129 @@ func (x *ReportResponse) GetUptime() int32 {
 	return 0
 }
 
+func (x *ReportResponse) GetEnrolment() *Enrolment {
+	if x != nil {
+		return x.Enrolment
+	}
+	return nil
+}
+
+// Enrolment is where an origin node stands with the cluster's id.
+type Enrolment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if its folder is.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Whether it may found groups, as after `freshet init`.
+	Founding bool `protobuf:"varint,2,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The relays that it has lately turned away, because it or they have no id, or theirs is another.
+	RefusedRelays []*RefusedRelay `protobuf:"bytes,3,rep,name=refused_relays,json=refusedRelays,proto3" json:"refused_relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enrolment) Reset() {
+	*x = Enrolment{}
+	mi := &file_report_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enrolment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enrolment) ProtoMessage() {}
+
+func (x *Enrolment) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
+func (*Enrolment) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Enrolment) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Enrolment) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
+}
+
+func (x *Enrolment) GetRefusedRelays() []*RefusedRelay {
+	if x != nil {
+		return x.RefusedRelays
+	}
+	return nil
+}
+
+type RefusedRelay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedRelay) Reset() {
+	*x = RefusedRelay{}
+	mi := &file_report_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedRelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedRelay) ProtoMessage() {}
+
+func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
+func (*RefusedRelay) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RefusedRelay) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RefusedRelay) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // Group is one member's view of a Raft group.
 type Group struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +489,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +501,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +514,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{6}
+	return file_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -455,7 +588,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +600,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +613,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sender) GetName() string {
@@ -535,7 +668,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +680,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +693,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetTo() string {
@@ -640,6 +773,8 @@ type Relay struct {
 	Served []bool      `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
 	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
 	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The hosts and relays that it has lately turned away for having another cluster id.
+	Foreign *Trouble `protobuf:"bytes,40,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// Added by the origin node: how many tenths of a second ago the report arrived.
 	HeardAgo int32 `protobuf:"zigzag32,8,opt,name=heard_ago,json=heardAgo,proto3" json:"heard_ago,omitempty"`
 	// And for how long before that its reports had been arriving without a break.
@@ -650,7 +785,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +797,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +810,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -727,6 +862,13 @@ func (x *Relay) GetHosts() *HostCounts {
 	return nil
 }
 
+func (x *Relay) GetForeign() *Trouble {
+	if x != nil {
+		return x.Foreign
+	}
+	return nil
+}
+
 func (x *Relay) GetHeardAgo() int32 {
 	if x != nil {
 		return x.HeardAgo
@@ -757,7 +899,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +911,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +924,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -835,7 +977,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +989,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1002,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -897,7 +1039,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1051,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1064,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -964,7 +1106,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1118,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1131,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1046,8 +1188,10 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x10\n" +
-	"\x0eCatalogRequest\"\xc1\x01\n" +
-	"\x0fCatalogResponse\x12\x18\n" +
+	"\x0eCatalogRequest\"\xe0\x01\n" +
+	"\x0fCatalogResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18( \x01(\tR\tclusterId\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
 	"\brecorded\x18\x03 \x01(\fR\brecorded\x12\x12\n" +
@@ -1057,13 +1201,23 @@ const file_report_proto_rawDesc = "" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"\x0f\n" +
-	"\rReportRequest\"\xfe\x01\n" +
+	"\rReportRequest\"\xba\x02\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
 	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\x12=\n" +
 	"\rsilent_relays\x18\x04 \x03(\v2\x18.freshet.report.v1.RelayR\fsilentRelays\x12\x16\n" +
-	"\x06uptime\x18\x05 \x01(\x11R\x06uptime\"\xe1\x01\n" +
+	"\x06uptime\x18\x05 \x01(\x11R\x06uptime\x12:\n" +
+	"\tenrolment\x18( \x01(\v2\x1c.freshet.report.v1.EnrolmentR\tenrolment\"\x8e\x01\n" +
+	"\tEnrolment\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\bfounding\x18\x02 \x01(\bR\bfounding\x12F\n" +
+	"\x0erefused_relays\x18\x03 \x03(\v2\x1f.freshet.report.v1.RefusedRelayR\rrefusedRelays\"A\n" +
+	"\fRefusedRelay\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xe1\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1089,7 +1243,7 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xbc\x02\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xf2\x02\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1099,7 +1253,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
-	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x12\x1b\n" +
+	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x124\n" +
+	"\aforeign\x18( \x01(\v2\x1a.freshet.report.v1.TroubleR\aforeign\x12\x1b\n" +
 	"\theard_ago\x18\b \x01(\x11R\bheardAgo\x12\x1b\n" +
 	"\theard_for\x18\t \x01(\x11R\bheardFor\"\xf6\x01\n" +
 	"\n" +
@@ -1147,7 +1302,7 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_report_proto_goTypes = []any{
 	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
 	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
@@ -1155,43 +1310,48 @@ var file_report_proto_goTypes = []any{
 	(*AuditResponse)(nil),   // 3: freshet.report.v1.AuditResponse
 	(*ReportRequest)(nil),   // 4: freshet.report.v1.ReportRequest
 	(*ReportResponse)(nil),  // 5: freshet.report.v1.ReportResponse
-	(*Group)(nil),           // 6: freshet.report.v1.Group
-	(*Sender)(nil),          // 7: freshet.report.v1.Sender
-	(*Link)(nil),            // 8: freshet.report.v1.Link
-	(*Relay)(nil),           // 9: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 10: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 11: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 12: freshet.report.v1.Trouble
-	(*Host)(nil),            // 13: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 14: freshet.v1.UnreadyCause
+	(*Enrolment)(nil),       // 6: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),    // 7: freshet.report.v1.RefusedRelay
+	(*Group)(nil),           // 8: freshet.report.v1.Group
+	(*Sender)(nil),          // 9: freshet.report.v1.Sender
+	(*Link)(nil),            // 10: freshet.report.v1.Link
+	(*Relay)(nil),           // 11: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 12: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 13: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 14: freshet.report.v1.Trouble
+	(*Host)(nil),            // 15: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 16: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	7,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	6,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	9,  // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	9,  // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	8,  // 4: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	7,  // 5: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	11, // 6: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	10, // 7: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	12, // 8: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	12, // 9: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	12, // 10: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	11, // 11: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	14, // 12: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	11, // 13: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	14, // 14: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	4,  // 15: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	2,  // 16: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	0,  // 17: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	5,  // 18: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	3,  // 19: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	1,  // 20: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	8,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	11, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	11, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	6,  // 4: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	7,  // 5: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	10, // 6: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	9,  // 7: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	13, // 8: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	12, // 9: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	14, // 10: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	14, // 11: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	14, // 12: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	14, // 13: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	13, // 14: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	16, // 15: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	13, // 16: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	16, // 17: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	4,  // 18: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	2,  // 19: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	0,  // 20: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	5,  // 21: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	3,  // 22: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	1,  // 23: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -1205,7 +1365,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

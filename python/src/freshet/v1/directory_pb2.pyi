@@ -54,12 +54,14 @@ class DescribeRequest(_message.Message):
     def __init__(self, without_hosts: bool = ..., without_tables: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")
+    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     SITE_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_DOUBT_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     GROUPS_FIELD_NUMBER: _ClassVar[int]
     TARGET_FIELD_NUMBER: _ClassVar[int]
@@ -73,6 +75,8 @@ class DescribeResponse(_message.Message):
     site: str
     cluster: str
     fingerprint: str
+    cluster_id: str
+    cluster_id_doubt: str
     partitions: int
     groups: int
     target: _duration_pb2.Duration
@@ -81,7 +85,7 @@ class DescribeResponse(_message.Message):
     origins: _containers.RepeatedCompositeFieldContainer[Node]
     relays: _containers.RepeatedCompositeFieldContainer[Node]
     hosts: _containers.RepeatedCompositeFieldContainer[Host]
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
 
 class Table(_message.Message):
     __slots__ = ("name", "format", "dimension", "retired", "precision", "grid")

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+type initCommand struct {
+	originFlags
+	AbandonRegions bool          `help:"Go ahead even if relays hold an earlier cluster's rows. Those stay on disk, and are no longer served."`
+	Timeout        time.Duration `default:"1m" help:"How long to wait for the origin nodes to start."`
+}
+
+func (*initCommand) Help() string {
+	return "Run this once, when every origin node of a new cluster is running on an empty folder. It changes nothing in a cluster that exists. " +
+		"Keep it out of start-up scripts: it is what tells a new cluster from one whose volumes are not mounted."
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	result, err := client.Init(ctx, c.Origin, client.InitOptions{AbandonRegions: c.AbandonRegions}, c.dialOption)
+	switch {
+	case err != nil:
+		return err
+	case result.Created:
+		fmt.Printf("Made a new cluster. Its id is %s.\n", result.ClusterID)
+	default:
+		fmt.Printf("The cluster exists already, and nothing was changed. Its id is %s.\n", result.ClusterID)
+	}
+	return nil
+}

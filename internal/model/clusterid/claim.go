@@ -1,0 +1,84 @@
+package clusterid
+
+// Standing is what a node knows about whether its id is that of the running cluster.
+//
+// An id read from a folder proves nothing, for the folder may be left from an earlier
+// cluster. If an empty host took its id from a relay with such a folder, the accident
+// would spread. So ids are taken only from nodes that are Confirmed.
+type Standing uint8
+
+const (
+	// Unconfirmed is how every node starts.
+	Unconfirmed Standing = iota
+	// Confirmed: two origin nodes hold the id, and the node has heard so, directly or through relays.
+	Confirmed
+	// Foreign: the running cluster has another id. The node keeps its rows, and serves nobody.
+	Foreign
+)
+
+// Claim is what a node says of itself when it connects.
+type Claim struct {
+	ID       ID
+	Standing Standing
+}
+
+// LegacyClaim stands in for the claim of a node whose release makes none.
+var LegacyClaim = Claim{ID: Legacy, Standing: Confirmed}
+
+// Upstream is the last claim of each origin node and relay that a relay or host has met, by name.
+type Upstream struct{ Origins, Relays map[string]Claim }
+
+// RelayStanding judges a relay's id. Origin nodes have the say. Other relays
+// count only in their absence, as in a region that is fed through another.
+func (u Upstream) RelayStanding(own ID) Standing {
+	var agree, differ int
+	for _, claim := range u.Origins {
+		// An origin node that has just started is not yet confirmed, and will not say hello again once it is.
+		if own.Matches(claim.ID) && claim.Standing != Foreign {
+			agree++
+		} else if contradicts(claim, own) {
+			differ++
+		}
+	}
+	if agree+differ > 0 {
+		return verdict(agree, differ)
+	}
+	for _, claim := range u.Relays {
+		if own.Matches(claim.ID) && claim.Standing == Confirmed {
+			agree++
+		} else if contradicts(claim, own) {
+			differ++
+		}
+	}
+	return verdict(agree, differ)
+}
+
+// HostStanding judges a host's id. A relay with the same id passes on its own standing,
+// so a whole region that is left from an earlier cluster stops once its relays find out.
+func (u Upstream) HostStanding(own ID) Standing {
+	var agree, differ int
+	for _, claim := range u.Relays {
+		switch {
+		case own.Matches(claim.ID) && claim.Standing != Foreign:
+			agree++
+		case own.Matches(claim.ID) || contradicts(claim, own):
+			differ++
+		}
+	}
+	return verdict(agree, differ)
+}
+
+func contradicts(claim Claim, own ID) bool {
+	return own != None && claim.Standing == Confirmed && !own.Matches(claim.ID)
+}
+
+// verdict gives a tie to the node, so that one misplaced peer cannot stop a node that has a good one.
+func verdict(agree, differ int) Standing {
+	switch {
+	case differ > agree:
+		return Foreign
+	case agree > 0:
+		return Confirmed
+	}
+	return Unconfirmed
+}

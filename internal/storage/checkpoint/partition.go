@@ -1,0 +1,45 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+const (
+	filePrefix = "partition-"
+	// asidePrefix is put before the names of files whose cluster is not known.
+	asidePrefix = "unknown-"
+)
+
+func fileName(p partition.ID) string { return fmt.Sprintf("%s%04d", filePrefix, p) }
+
+// label binds a file to its cluster, so that one copied in from another cluster's folder fails its checksums.
+func label(owner disk.Identity, id clusterid.ID, p partition.ID) string {
+	text := fmt.Sprintf("%s: partition %d of %d in %d groups", owner.Cluster, p, owner.Partitions, owner.Groups)
+	if id == clusterid.Legacy {
+		return text
+	}
+	return text + ", cluster " + string(id)
+}
+
+// ReadPartition is Read for the file of one partition in a relay's or host's folder.
+func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p partition.ID, load func(io.Reader) error) error {
+	readAs := func(id clusterid.ID, load func(io.Reader) error) error {
+		return Read(folder, fileName(p), label(owner, id, p), load)
+	}
+	// An upgraded cluster's file keeps its old label until it is next saved. The first chunk shows which it has.
+	if id.Upgraded() && errors.Is(readAs(id, readFirstByte), disk.ErrDamaged) {
+		id = clusterid.Legacy
+	}
+	return readAs(id, load)
+}
+
+func readFirstByte(r io.Reader) error {
+	_, err := r.Read(make([]byte, 1))
+	return err
+}
