@@ -20,7 +20,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	}
 	var incomplete error
 	for _, found := range response.Divergences {
-		outcome := "the other two members agreed, and it is taking theirs"
+		outcome := "they are wrong, and it is replacing them"
 		if !found.Outvoted {
 			outcome, incomplete = "there is no majority, so nothing was changed", errors.New("the origin's members disagree: freshet status says what to do")
 		}

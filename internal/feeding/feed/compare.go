@@ -91,7 +91,7 @@ func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 
 func (c *comparison) sum(f *Feed, table *rowset.Table, keys row.Range) (sum uint64) {
 	for slot := range table.Scan(keys.Keys()) {
-		if belief := c.belief(f, refOf(table, slot), table.Row(slot)); c.covers(belief) {
+		if belief := c.belief(f, refOf(table, slot), f.partition.Rows.Read(table, slot)); c.covers(belief) {
 			sum += belief.digest()
 		}
 	}
@@ -170,7 +170,10 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 	}
 	first, last := keys.Keys()
 	for slot := range table.Scan(first, last) {
-		current := table.Row(slot)
+		current := f.partition.Rows.Read(table, slot)
+		if f.partition.Rows.Damaged() {
+			return nil // the session is about to end, and the belief must not rest on this row
+		}
 		for len(listing) > 0 && listing[0].key < current.Key {
 			onlyTheirs()
 		}

@@ -35,10 +35,10 @@ func TestWhatOneReceiversFrontierImpliedIsNotBelievedOfTheNext(t *testing.T) {
 	p := newDeltaPair(t)
 	for version := row.Version(1); version <= 2; version++ {
 		p.train(p.from, 0, version, 0.1)
-		p.from.Rows.Frontier = version
+		p.from.Rows.Advance(version)
 	}
 	p.train(p.to, 0, 1, 0.1)
-	p.to.Rows.Frontier = 1
+	p.to.Rows.Advance(1)
 	p.compare(p.to)
 	if got := p.feed.Frontier(); got != 1 {
 		t.Fatalf("a receiver at 1 may be told %d", got)

@@ -89,7 +89,7 @@ func TestAStalledMemberGoesOnAloneAndLosesNothing(t *testing.T) {
 		p.train(p.from, 0, 1, 0.1)
 		layer := row.Row{Key: 1, Version: 1, Value: bytes.Repeat([]byte{1, 2, 3, 4}, mostBehind<<8)}
 		p.from.Merge(p.from.Rows.Table(row.NewTable("tower", row.FP32, 0)), layer, Arrival{})
-		p.from.Rows.Frontier = 1
+		p.from.Rows.Advance(1)
 		fast.drain()
 		if queued := len(stalled.sender.outbox); queued > mostBehind+2 {
 			t.Fatalf("%d messages wait for a receiver that takes none", queued)
@@ -106,7 +106,7 @@ func TestAMemberThatIsAlwaysALittleBehindIsStillToldOfProgress(t *testing.T) {
 	ahead, behind := p.newMember(), p.newMember()
 	for version := row.Version(1); version <= 3; version++ {
 		p.train(p.from, uint64(version)*deltaRows, version, 0.1)
-		p.from.Rows.Frontier = version
+		p.from.Rows.Advance(version)
 	}
 	for ahead.turn(); ahead.to.Rows.Frontier < 2; behind.turn() {
 		ahead.turn()

@@ -58,7 +58,7 @@ func (h holding) digest() uint64 {
 }
 
 // differences is the receiver's half of a comparison.
-func differences(table *rowset.Table, digests *wire.Digests) (*wire.Differences, error) {
+func differences(set *rowset.Set, table *rowset.Table, digests *wire.Digests) (*wire.Differences, error) {
 	if len(digests.Prefixes) != len(digests.Sums) || len(digests.Sums) > maxRanges {
 		return nil, errMalformed
 	}
@@ -70,7 +70,7 @@ func differences(table *rowset.Table, digests *wire.Digests) (*wire.Differences,
 		if !keys.Valid() {
 			return nil, errMalformed
 		}
-		sum, rows := summarize(table, keys, within)
+		sum, rows := summarize(set, table, keys, within)
 		switch {
 		case sum == digests.Sums[i]:
 		case len(rows) > listRows:
@@ -80,14 +80,17 @@ func differences(table *rowset.Table, digests *wire.Digests) (*wire.Differences,
 			listing = append(listing, rows...)
 		}
 	}
+	if set.Damaged() {
+		return nil, rowset.ErrDamaged
+	}
 	packListing(answer, listing, within)
 	return answer, nil
 }
 
 // summarize returns a range's sum, and its rows up to one more than can be listed.
-func summarize(table *rowset.Table, keys row.Range, within scope) (sum uint64, rows []holding) {
+func summarize(set *rowset.Set, table *rowset.Table, keys row.Range, within scope) (sum uint64, rows []holding) {
 	for slot := range table.Scan(keys.Keys()) {
-		if h := within.holding(table.Row(slot)); within.covers(h) {
+		if h := within.holding(set.Read(table, slot)); within.covers(h) {
 			sum += h.digest()
 			if len(rows) <= listRows {
 				rows = append(rows, h)

@@ -25,6 +25,9 @@
 // The belief stays true only while no one else changes the receiver's rows. Bases rest on it,
 // so the receiver must end a session that has them when another session writes.
 //
+// Any call may come upon a row that memory has damaged. If Rows.Damaged is true afterwards, the
+// messages that the call returned must not be sent, and every session must end.
+//
 // Receivers that are level lack the same rows, so their sessions may share one Feed (convoy.go).
 //
 // Nothing here locks, reads a clock or touches a socket.

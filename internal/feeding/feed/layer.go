@@ -30,6 +30,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
 		ref := s.feed.backlog.at(s.feed.layers[0]).ref
+		partition.check(ref)
 		s.transfers = append(s.transfers, transfer{Row: partition.row(ref), table: partition.table(ref).ID()})
 	}
 	t := &s.transfers[0]

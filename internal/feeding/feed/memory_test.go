@@ -21,7 +21,7 @@ func (p deltaPair) publishAt(now time.Duration, firstID, count uint64) {
 	for id := range count {
 		p.from.Merge(table, row.Row{Key: deltaTable.Key(firstID + id), Version: version, Value: value}, Arrival{Now: now, Born: now})
 	}
-	p.from.Rows.Frontier = version
+	p.from.Rows.Advance(version)
 }
 
 // weigh returns the live heap and the slabs of bases, whatever the accounts say.

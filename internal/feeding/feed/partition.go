@@ -19,7 +19,7 @@ type Partition struct {
 	Timeline *frontier.Timeline
 	// Changed counts the bytes written to Rows.
 	Changed int64
-	// Mended counts rows that were found wrong or missing below the frontier.
+	// Mended counts rows that were found damaged, or wrong or missing below the frontier.
 	Mended int
 
 	planner *priority.Planner
@@ -63,11 +63,7 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 	if r.Version <= max(p.Rows.Frontier, table.Dropped) {
 		return // it may have been deleted since, and the tombstone dropped
 	}
-	slot, present := table.Find(r.Key)
-	if !present {
-		slot = table.Insert(r.Key)
-	}
-	old := table.Row(slot)
+	slot, old := p.findOrInsert(table, r.Key)
 	if old.Version >= r.Version {
 		return
 	}
@@ -83,6 +79,14 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 	p.set(table, slot, r)
 }
 
+// findOrInsert returns a key's slot and present state. The caller must set a row that was not there.
+func (p *Partition) findOrInsert(table *rowset.Table, key row.Key) (store.Slot, row.Row) {
+	if slot, present := table.Find(key); present {
+		return slot, p.Rows.Read(table, slot)
+	}
+	return table.Insert(key), row.Row{Key: key}
+}
+
 // mend applies a row that this copy should have had already. It bypasses the
 // feeds, whose receivers would ignore it; their own audits follow this one.
 //
@@ -94,15 +98,11 @@ func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Vers
 	if senderFrontier < p.Rows.Horizon || r.Version <= table.Dropped {
 		return false
 	}
-	slot, present := table.Find(r.Key)
-	if !present {
-		if r.Deleted() {
-			return false
-		}
-		slot = table.Insert(r.Key)
+	if _, present := table.Find(r.Key); !present && r.Deleted() {
+		return false
 	}
-	old := table.Row(slot)
-	if present && bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
+	slot, old := p.findOrInsert(table, r.Key)
+	if bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
 		return false
 	}
 	if old.Version > r.Version {
@@ -116,6 +116,7 @@ func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Vers
 func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {
 	const keyAndVersion = 16
 	table.Set(slot, r.Version, r.Value)
+	p.Rows.Ceiling = max(p.Rows.Ceiling, r.Version)
 	p.Changed += int64(keyAndVersion + len(r.Value))
 }
 
@@ -139,6 +140,9 @@ func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row
 		r := table.Row(slot)
 		if !r.Deleted() || r.Version > upTo {
 			continue
+		}
+		if p.Rows.Read(table, slot); p.Rows.Damaged() {
+			return // it may be no tombstone at all
 		}
 		ref := refOf(table, slot)
 		for _, feed := range p.feeds {
@@ -164,6 +168,20 @@ func mostlyTombstones(table *rowset.Table, keys row.Range, upTo row.Version) boo
 	return old > max(others, few)
 }
 
+// DiscardDamaged is rowset.Set's, and returns how many rows it removed. No feed may have a session.
+func (p *Partition) DiscardDamaged() int {
+	for _, feed := range p.feeds {
+		feed.StandBy() // rows may have been taken from its queue, and then not sent
+	}
+	rows := p.Rows.DiscardDamaged(func(table *rowset.Table, slot store.Slot) {
+		for _, feed := range p.feeds {
+			feed.forget(refOf(table, slot))
+		}
+	})
+	p.Mended += rows
+	return rows
+}
+
 // Close frees the rows and ends every feed.
 func (p *Partition) Close() {
 	for _, feed := range slices.Clone(p.feeds) {
@@ -178,6 +196,9 @@ func (p *Partition) Close() {
 func (p *Partition) table(ref priority.Ref) *rowset.Table { return p.Rows.Tables()[ref.Table] }
 
 func (p *Partition) row(ref priority.Ref) row.Row { return p.table(ref).Row(store.Slot(ref.Slot)) }
+
+// check is rowset.Set's Read, for a row that is about to be sent.
+func (p *Partition) check(ref priority.Ref) { p.Rows.Read(p.table(ref), store.Slot(ref.Slot)) }
 
 func refOf(table *rowset.Table, slot store.Slot) priority.Ref {
 	return priority.Ref{Table: table.Number, Slot: uint32(slot)}

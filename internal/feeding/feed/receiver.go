@@ -85,7 +85,7 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 			return nil, err
 		}
 		r.audited = body.Digests.Scope.GetValues()
-		return differences(table, body.Digests)
+		return differences(r.partition.Rows, table, body.Digests)
 	case *wire.Message_Rows:
 		return nil, r.applyRows(context, body.Rows)
 	case *wire.Message_Piece:
@@ -198,7 +198,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 		if rows.Frontier < r.horizon {
 			rows.Horizon = r.horizon
 		}
-		rows.Frontier = to
+		rows.Advance(to)
 	}
 	version := from
 	for i, age := range progress.MarkAgesMs {

@@ -26,6 +26,12 @@ func (s *Sender) appendRows(now time.Duration, pace Pace, scratch *Scratch, out 
 	f.unspill(now, min(pace.Bytes, maxBlockBytes))
 	chosen := f.choose(now, pace, scratch.chosen[:0])
 	scratch.chosen = chosen
+	for _, entry := range chosen {
+		f.partition.check(entry.ref)
+	}
+	if f.partition.Rows.Damaged() {
+		return out
+	}
 	slices.SortStableFunc(chosen, func(a, b lack) int { return cmp.Compare(a.ref.Table, b.ref.Table) })
 	for len(chosen) > 0 {
 		run, most := 1, coding.MaxRows(f.partition.table(chosen[0].ref).ID())

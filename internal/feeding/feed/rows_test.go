@@ -77,7 +77,7 @@ func (p deltaPair) open() (send func() (perRow float64)) {
 
 // session sends in a new session, and checks that the rows arrived.
 func (p deltaPair) session(frontier row.Version) (perRow float64) {
-	p.from.Rows.Frontier = frontier
+	p.from.Rows.Advance(frontier)
 	perRow = p.open()()
 	sent := p.from.Rows.Table(deltaTable)
 	for slot := range sent.Scan(row.Range{}.Keys()) {
@@ -122,7 +122,7 @@ func TestASenderBehindItsReceiverTrustsNoBaseFromBeforeThat(t *testing.T) {
 	p.session(1)
 	p.train(p.to, 0, 3, 0.001) // from another sender, which is ahead of us
 	p.train(p.to, deltaRows, 3, 0.1)
-	p.to.Rows.Frontier = 3
+	p.to.Rows.Advance(3)
 	send := p.open()
 	send()
 

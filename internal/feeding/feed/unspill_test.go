@@ -22,7 +22,7 @@ func TestSpilledRowsMeetTheTarget(t *testing.T) {
 		for slot := range p.from.Rows.Table(deltaTable).Scan(0, ^row.Key(0)) {
 			p.to.Merge(p.to.Rows.Table(deltaTable), p.from.Rows.Table(deltaTable).Row(slot), Arrival{})
 		}
-		p.to.Rows.Frontier = p.from.Rows.Frontier
+		p.to.Rows.Advance(p.from.Rows.Frontier)
 		receiver, request := p.to.Subscribe()
 		sender := p.feed.Open(0, request)
 		var err error

@@ -19,7 +19,7 @@ type Copy struct {
 	options *Options
 	id      partition.ID
 	log     *slog.Logger
-	// started is no earlier than the end of the node's last incarnation.
+	// started is no earlier than the end of the node's last incarnation, or the copy's last repair.
 	started time.Duration
 	// relays names the region's relays of this partition. It is empty on an origin.
 	relays []string
@@ -103,6 +103,10 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 	if c.closed {
 		return
 	}
+	if c.options.Self.Role != Origin {
+		c.checkCeiling(now)
+	}
+	c.repairIfDamaged(now)
 	switch c.options.Self.Role {
 	case Origin:
 		c.tickOrigin(now, peers)

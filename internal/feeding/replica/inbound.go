@@ -63,6 +63,8 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	if c.closed || peer.closed.Load() {
 		return
 	}
+	c.repairIfDamaged(context.Now) // a lookup may have found some
+	defer c.repairIfDamaged(context.Now)
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
 		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe)

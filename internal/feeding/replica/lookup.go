@@ -132,7 +132,7 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 		}
 		rows, key := v.copy.partition.Rows, keys[first+i]
 		if guessed[i] {
-			if stored := v.table.Row(slots[i]); stored.Key == key {
+			if stored := rows.Read(v.table, slots[i]); stored.Key == key {
 				found(first+i, rows.Answer(stored))
 				continue
 			}
@@ -142,6 +142,7 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 }
 
 // Read is Lookup of one row, with no proof of freshness. It is for an origin, which has its own.
+// What it found must not be used if the copy is Damaged afterwards. The same goes for List.
 func (c *Copy) Read(id row.Table, key row.Key, found func(row.Row)) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -170,7 +171,7 @@ func (c *Copy) scan(id row.Table, from, last row.Key, limit int, found func(row.
 	rows := c.partition.Rows
 	if table := rows.Existing(id); table != nil {
 		for slot := range table.Scan(from, last) {
-			r := table.Row(slot)
+			r := rows.Read(table, slot)
 			if limit--; limit < 0 {
 				next, more = r.Key, true
 				break

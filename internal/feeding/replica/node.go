@@ -12,6 +12,7 @@
 //   - a relay chooses whom to take them from in source.go and diversion.go, a host in standby.go;
 //   - lookup.go reads them, if ready.go allows, and reads.go reports what was read;
 //   - catalog.go passes down the tables and the bound that the origin recorded;
+//   - repair.go puts right what memory has damaged;
 //   - lending.go and senders.go agree on who may spend a site's budgets.
 //
 // It is safe for concurrent use. Locks are taken in the order Copy, then Node
@@ -99,6 +100,7 @@ type Node struct {
 	reach    atomic.Int32
 	traffic  traffic
 	catalog  knownCatalog
+	repairs  repairs
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.

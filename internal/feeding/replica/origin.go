@@ -62,7 +62,7 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 		}
 		rest = rest[len(keys):]
 	}
-	rows.Frontier = version
+	rows.Advance(version)
 	if len(writes) > 0 {
 		c.notifyAll()
 	}

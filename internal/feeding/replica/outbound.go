@@ -57,7 +57,7 @@ func (c *Copy) mayFeed(remote Identity) bool {
 	local := remote.Site == c.options.Self.Site
 	switch c.options.Self.Role {
 	case Origin:
-		return c.leading && remote.Role == Relay && slices.Contains(c.options.Regions, remote.Site)
+		return c.leading && !c.partition.Rows.Damaged() && remote.Role == Relay && slices.Contains(c.options.Regions, remote.Site)
 	case Relay:
 		return remote.Role == Relay || remote.Role == Host && local
 	default:
@@ -191,6 +191,10 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 		messages = out.sender.Next(t.now, t.pace, &out.peer.scratch, messages)
 	} else if out.sender.HasLayer() {
 		messages = append(messages, out.sender.NextPiece(t.now, t.pace))
+	}
+	if c.partition.Rows.Damaged() {
+		c.repairIfDamaged(t.now)
+		return messages[:before]
 	}
 	sentSome := len(messages) > before
 	if t.ping != 0 && (t.ping != out.answered || out.sender.HasNews(c.restored)) {

@@ -26,7 +26,7 @@ type Reason uint8
 
 // The reasons to refuse.
 const (
-	// Restoring: the copy may lack rows that it served before its last start.
+	// Restoring: the copy may lack rows that it served before its last start, or before memory damaged one.
 	Restoring Reason = iota + 1
 	// Stale: the copy cannot prove that it is within the bound.
 	Stale
@@ -50,7 +50,7 @@ func (e *NotReady) Error() string {
 	case e.Reason == Stopped:
 		return fmt.Sprintf("partition %d is no longer held here", e.Partition)
 	case e.Reason == Restoring:
-		return fmt.Sprintf("partition %d is catching up after a start", e.Partition)
+		return fmt.Sprintf("partition %d is catching up after a start or a memory error", e.Partition)
 	case e.Age == UnknownAge:
 		return fmt.Sprintf("partition %d has no proof of freshness yet", e.Partition)
 	}
@@ -69,7 +69,7 @@ func (c *Copy) ready(now time.Duration) error {
 	switch {
 	case c.closed:
 		reason = Stopped
-	case !c.restored:
+	case !c.restored || c.partition.Rows.Damaged():
 		reason = Restoring
 	case !c.gate.Admits(now-c.asOf(), c.node.Bound()):
 		reason = Stale

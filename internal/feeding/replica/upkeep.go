@@ -22,13 +22,16 @@ type upkeep struct {
 	stillSince time.Duration
 
 	nextSettle time.Duration
+
+	sampledCeiling ceilingSample
 }
 
 // Saved says that the last image, which had this frontier, is durable.
 func (c *Copy) Saved(frontier row.Version) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.durable, c.saved = frontier, c.saving
+	// A repair may have taken the frontier back since the image was written.
+	c.durable, c.saved = min(frontier, c.partition.Rows.Frontier), c.saving
 }
 
 // Unsaved returns the bytes written since the last durable image, and the bytes held.

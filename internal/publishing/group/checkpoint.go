@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -161,8 +162,12 @@ func (m *member) saveCheckpoint(then func()) {
 			}
 			return nil
 		}, func(time.Duration) {
-			// The save of a member that was given up meanwhile is expected to fail.
-			if m.saving, m.saved = false, index; err != nil && m.group.member == m {
+			m.saving = false
+			switch {
+			case err == nil:
+				m.saved = index
+			case errors.Is(err, ErrMemory): // the next poll finds that, and the log is kept meanwhile
+			case m.group.member == m: // the save of a member that was given up is expected to fail
 				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, err))
 			}
 			then()

@@ -28,6 +28,9 @@ type comparison struct {
 	// outvotedIn is the last round in which this node's rows were found wrong, and outvoted counts such rounds.
 	outvotedIn, outvoted uint64
 	outvotedAt           time.Duration
+	// reloads counts the times that the node found by itself that memory had damaged its rows.
+	reloads    uint64
+	reloadedAt time.Duration
 	// disagreeing names the nodes whose last digests differ from this one's, with no majority to say who is right.
 	disagreeing []string
 }
@@ -154,6 +157,8 @@ func (g *group) divergence(now time.Duration) string {
 			"start any member that is down, or else publish the model again", list(g.disagreeing))
 	case g.outvoted > 0 && now-g.outvotedAt < rememberOutvoted:
 		return "its rows differed from the other two members' under good checksums, so it gave them up for theirs: check this machine's memory and disk"
+	case g.reloads > 0 && now-g.reloadedAt < rememberOutvoted:
+		return "it found damaged rows in memory, and loaded them from its disk again: check this machine's memory"
 	}
 	return ""
 }

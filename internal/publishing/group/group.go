@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -127,14 +125,10 @@ func (g *group) resume(c charter, stored *wal.Group, saved imageHeader) {
 		return
 	}
 	g.node.rounds.grow(s.entries)
-	m := &member{group: g, id: c.ID, storage: s, hard: stored.State, last: s.last()}
+	m := &member{group: g, id: c.ID, firstRoster: c.Roster, storage: s, hard: stored.State, last: s.last()}
 	g.member = m
 	w := m.startFrom(saved)
-	for i, e := range m.storage.entries {
-		if e.Type == raftpb.EntryConfChange && e.Index > saved.At.Index {
-			m.notePending(m.storage.entry(i))
-		}
-	}
+	m.findPending()
 	m.restart(w)
 	g.log.Info("member loaded", "id", m.id, "checkpoint", saved.At.Index, "last", m.last.Index, "term", m.hard.Term)
 }
@@ -142,7 +136,7 @@ func (g *group) resume(c charter, stored *wal.Group, saved imageHeader) {
 // seat makes a member with an empty log.
 func (g *group) seat(c charter) *member {
 	g.member = &member{
-		group: g, id: c.ID, roster: c.Roster, storage: &storage{node: g.node, base: c.Base},
+		group: g, id: c.ID, roster: c.Roster, firstRoster: c.Roster, storage: &storage{node: g.node, base: c.Base},
 		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
 		last: c.Base, handed: c.Base, saved: c.Base.Index,
 	}

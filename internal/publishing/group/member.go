@@ -40,6 +40,8 @@ type member struct {
 	handed  position
 	roster  roster
 	pending []pendingRoster
+	// firstRoster is the one that its log starts from.
+	firstRoster roster
 	// saved is the index that the checkpoint covers.
 	saved uint64
 	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
@@ -133,6 +135,15 @@ func (m *member) notePending(e *raftpb.Entry) {
 	m.pending = append(m.pending, next)
 }
 
+// findPending reads from the log the rosters that are yet to be applied.
+func (m *member) findPending() {
+	for i, e := range m.storage.entries {
+		if e.Type == raftpb.EntryConfChange && e.Index > m.handed.Index {
+			m.notePending(m.storage.entry(i))
+		}
+	}
+}
+
 // latestRoster is the last roster in the log, committed or not.
 func (m *member) latestRoster() roster {
 	if len(m.pending) > 0 {
@@ -182,6 +193,10 @@ func (m *member) poll() {
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
 		if m.polling = false; m.group.member != m {
+			return
+		}
+		if condition.Damaged {
+			m.reload(now)
 			return
 		}
 		m.condition = condition

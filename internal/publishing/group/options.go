@@ -13,6 +13,7 @@
 //   - seats.go: a member that has lost entries gives its seat to a new id.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
+//   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
 //   - checkpoint.go, snapshot.go: cutting the log, and catching up without it.
 //
 // A group survives the loss or rollback of any one disk at a time, on top of any
@@ -38,6 +39,8 @@ var (
 	ErrNotLeader = errors.New("this node does not lead the group")
 	// ErrBusy says that a proposal was not taken, and may be a little later.
 	ErrBusy = errors.New("the group is taking no more for now")
+	// ErrMemory is how an Image says that it was not saved because its machine is Damaged.
+	ErrMemory = errors.New("the state in memory is damaged")
 )
 
 // FilePrefixes begin the names of the files in which a node keeps its groups.
@@ -130,6 +133,8 @@ type Condition struct {
 	// Digest is from the last round finished since the state was loaded. Digesting says that one is running.
 	Digest    Digest
 	Digesting bool
+	// Damaged says that the state in memory has failed a check, and must be loaded again.
+	Damaged bool
 	// Warm says that the machine could start to lead at no cost.
 	Warm bool
 	// Reach is how many regions it could feed.

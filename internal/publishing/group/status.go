@@ -21,8 +21,8 @@ type Status struct {
 	Waiting string
 	// Comparing says that the members' rows are being compared, or are about to be.
 	Comparing bool
-	// Outvoted counts the times that the node gave up rows which differed from the other two
-	// members'. Disputed says that rows differ with no majority. Divergence tells of either in words.
+	// Outvoted counts the times that the node gave up rows which were damaged, or differed from the
+	// other two members'. Disputed says that rows differ with no majority. Divergence tells of either in words.
 	Outvoted   uint64
 	Disputed   bool
 	Divergence string
@@ -33,7 +33,7 @@ func (n *Node) Status(now time.Duration) []Status {
 	all := make([]Status, len(n.groups))
 	for i, g := range n.groups {
 		s := Status{Group: i, Seated: g.known.seatOf(g.name()) >= 0, Members: g.known.describe(), Voters: g.known.voters(), Waiting: g.waiting}
-		s.Outvoted, s.Disputed, s.Divergence = g.outvoted, g.disagreeing != nil, g.divergence(now)
+		s.Outvoted, s.Disputed, s.Divergence = g.outvoted+g.reloads, g.disagreeing != nil, g.divergence(now)
 		if g.loading {
 			s.Waiting = "it is loading its checkpoint"
 		}
@@ -79,7 +79,7 @@ func (m *member) hindrance(now time.Duration) string {
 	}
 	switch {
 	case m.raft == nil && m.saving:
-		return "it is fetching a snapshot"
+		return "it is fetching a snapshot, or loading its checkpoint again"
 	case m.roster.voters() < 2:
 		return "the group has one voter, and takes no publishes until a second has caught up"
 	case m.leader != 0:

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // image is a run of sections: the summary as JSON, and then each copy.
@@ -56,6 +57,9 @@ func (m *image) Save(w io.Writer) error {
 			m.frontiers = append(m.frontiers, frontier)
 			return err
 		})
+	}
+	if errors.Is(err, rowset.ErrDamaged) {
+		return group.ErrMemory
 	}
 	return err
 }

@@ -232,6 +232,7 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 		unsaved, bytes := held.Unsaved()
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
 		condition.Warm = condition.Warm && held.Warm(now)
+		condition.Damaged = condition.Damaged || held.Damaged()
 	}
 	if notes := l.takeNotes(now); notes != nil {
 		condition.Notes = append(condition.Notes, notes)

@@ -20,7 +20,7 @@ func (l *Ledger) View() View {
 }
 
 // Read calls found with the applied state of each key, whose value is good only
-// during that call. It reports false if the view has ended, or a key is another group's.
+// during that call. It reports false if the view has ended, a key is another group's, or rows are damaged.
 func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
 	l := v.ledger
 	l.swapping.RLock()
@@ -31,18 +31,23 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 			return false
 		}
 		l.copies[i].Read(table, key, func(r row.Row) { found(n, r) })
+		if l.copies[i].Damaged() {
+			return false
+		}
 	}
 	return true
 }
 
-// Use lends the copy of a partition. It reports false if the view has ended, or the partition is another group's.
+// Use lends the copy of a partition. It reports false, and what was read must not be
+// used, if the view has ended, the partition is another group's, or its rows are damaged.
 func (v View) Use(p partition.ID, use func(*replica.Copy)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	i, ok := l.copyOf(p)
-	if ok = ok && v.incarnation == l.incarnation; ok {
-		use(l.copies[i])
+	if !ok || v.incarnation != l.incarnation {
+		return false
 	}
-	return ok
+	use(l.copies[i])
+	return !l.copies[i].Damaged()
 }

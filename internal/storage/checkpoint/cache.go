@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // Copy is what a Cache needs of a replica's copy of a partition.
@@ -195,6 +196,9 @@ func (c *Cache) SaveAll() {
 
 func (c *Cache) save(f *file) {
 	written, err := c.write(f)
+	if errors.Is(err, rowset.ErrDamaged) {
+		return // the disk is not at fault, and the copy is saved once it has repaired itself
+	}
 	if err != nil && c.Trouble() == nil {
 		c.log.Error("cannot write a checkpoint; serving goes on from memory", "file", f.name, "error", err)
 	}

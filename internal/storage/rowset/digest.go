@@ -15,7 +15,7 @@ func (s *Set) Digest(keys row.Range) (sum uint64) {
 	for _, table := range s.tables {
 		binary.LittleEndian.PutUint64(words[:], uint64(table.ID()))
 		for slot := range table.Scan(keys.Keys()) {
-			if r := table.Row(slot); !r.Deleted() {
+			if r := s.Read(table, slot); !r.Deleted() {
 				binary.LittleEndian.PutUint64(words[8:], uint64(r.Key))
 				binary.LittleEndian.PutUint64(words[16:], uint64(r.Version))
 				sum += xxh3.HashSeed(words[:], xxh3.Hash(r.Value))

@@ -8,18 +8,23 @@ import (
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // An image is a set's saved form, in little-endian words and values. Whatever carries
 // it, a checkpoint or a Raft snapshot, checks it for damage.
 //
-//	| frontier | run ... | drop ... | 0 | horizon |
+//	| frontier | run ... | drop ... | ceilingMark | ceiling | 0 | horizon |
 //	run: | table | count | row ... |
 //	row: | key | version | 4 bytes: length, 0 if deleted | value |
 //	drop: | table | dropMark | version |
 
-// dropMark stands where a run has its count.
-const dropMark = 1<<64 - 1
+const (
+	// dropMark stands where a run has its count.
+	dropMark = 1<<64 - 1
+	// ceilingMark stands where a run has its table. Images of earlier releases have no ceiling.
+	ceilingMark = 1<<64 - 1
+)
 
 // runBytes is about how much is copied under the lock at a time.
 const runBytes = 32 << 10
@@ -28,10 +33,10 @@ var errClosed = errors.New("the partition was replaced while it was being saved"
 
 // Save writes an image, holding lock only for moments. Rows may change
 // meanwhile. That is harmless, because the image claims only the frontier
-// that the set had at the start, which Save returns.
+// that the set had at the start, which Save returns. It fails if any row is damaged.
 func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 	lock.Lock()
-	frontier, tables := s.Frontier, s.tables
+	frontier, tables, discards := s.Frontier, s.tables, s.damage.discards
 	lock.Unlock()
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(frontier))); err != nil {
 		return 0, err
@@ -43,9 +48,13 @@ func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 	}
 	lock.Lock()
 	end, closed := s.ending(frontier), s.closed
+	damaged := s.Damaged() || s.damage.discards != discards
 	lock.Unlock()
 	if closed {
 		return 0, errClosed
+	}
+	if damaged {
+		return 0, ErrDamaged
 	}
 	_, err := w.Write(end)
 	return frontier, err
@@ -59,7 +68,7 @@ func (s *Set) ending(frontier row.Version) (end []byte) {
 			words = append(words, uint64(table.ID()), dropMark, uint64(table.Dropped))
 		}
 	}
-	for _, word := range append(words, 0, uint64(min(s.Horizon, frontier))) {
+	for _, word := range append(words, ceilingMark, uint64(s.Ceiling), 0, uint64(min(s.Horizon, frontier))) {
 		end = binary.LittleEndian.AppendUint64(end, word)
 	}
 	return end
@@ -69,8 +78,12 @@ func (s *Set) saveTable(w io.Writer, lock sync.Locker, table *Table) error {
 	var run []byte
 	for next, more := row.Key(0), true; more; {
 		lock.Lock()
-		run, next, more = appendRun(run[:0], table, next)
+		run, next, more = s.appendRun(run[:0], table, next)
+		damaged := s.Damaged()
 		lock.Unlock()
+		if damaged {
+			return ErrDamaged
+		}
 		if _, err := w.Write(run); err != nil {
 			return err
 		}
@@ -78,12 +91,12 @@ func (s *Set) saveTable(w io.Writer, lock sync.Locker, table *Table) error {
 	return nil
 }
 
-func appendRun(run []byte, table *Table, first row.Key) (_ []byte, next row.Key, more bool) {
+func (s *Set) appendRun(run []byte, table *Table, first row.Key) (_ []byte, next row.Key, more bool) {
 	run = binary.LittleEndian.AppendUint64(run, uint64(table.ID()))
 	run = binary.LittleEndian.AppendUint64(run, 0)
 	count := uint64(0)
 	for slot := range table.Scan(first, ^row.Key(0)) {
-		r := table.Row(slot)
+		r := s.Read(table, slot)
 		if len(run) >= runBytes {
 			next, more = r.Key, true
 			break
@@ -112,13 +125,21 @@ type loader struct {
 	reader io.Reader
 	set    *Set
 	buffer []byte
+	// newest is the highest version read so far.
+	newest row.Version
 	// err is the first failure. After it, reads return zeros.
 	err error
 }
 
 func (l *loader) load() error {
 	l.set.Frontier = row.Version(l.word())
+	l.newest = l.set.Frontier
+	hasCeiling := false
 	for id := row.Table(l.word()); id != 0; id = row.Table(l.word()) {
+		if id == ceilingMark {
+			l.set.Ceiling, hasCeiling = row.Version(l.word()), true
+			continue
+		}
 		if !id.Valid() {
 			return fmt.Errorf("%v is not a table", id)
 		}
@@ -139,6 +160,12 @@ func (l *loader) load() error {
 	l.set.Horizon = row.Version(l.word())
 	if l.err != nil {
 		return l.err
+	}
+	if !hasCeiling {
+		l.set.Ceiling = l.newest
+	}
+	if l.newest > l.set.Ceiling {
+		return fmt.Errorf("%w: it has version %d, and none above %d had been published", disk.ErrDamaged, l.newest, l.set.Ceiling)
 	}
 	if l.set.Horizon > l.set.Frontier {
 		return errors.New("its horizon is above its frontier")
@@ -161,6 +188,7 @@ func (l *loader) loadRow(table *Table) {
 		value = l.bytes(length)
 	}
 	table.Set(table.Insert(key), version, value)
+	l.newest = max(l.newest, version)
 }
 
 func (l *loader) word() uint64 { return binary.LittleEndian.Uint64(l.bytes(8)) }

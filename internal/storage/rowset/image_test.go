@@ -11,7 +11,7 @@ import (
 func sample(t testing.TB, rows int) []byte {
 	set := New()
 	defer set.Close()
-	set.Frontier, set.Horizon = 9, 3
+	set.Frontier, set.Horizon, set.Ceiling = 9, 3, row.Version(9+rows)
 	items, layers := set.Table(row.NewTable("items", row.FP16, 4)), set.Table(row.NewTable("layers", row.FP32, 0))
 	for id := range uint64(rows) {
 		var value []byte

@@ -9,16 +9,19 @@ import (
 
 // Set is a partition's rows.
 //
-// Invariants: Horizon <= Frontier, and neither ever falls.
+// Invariants: Horizon <= Frontier <= Ceiling, and none of them falls unless memory was damaged; see damage.go.
 type Set struct {
 	// Frontier: the set holds every change up to this version, and maybe newer ones.
 	Frontier row.Version
 	// Horizon: a row that was deleted at or below this version may have left no tombstone.
 	Horizon row.Version
+	// Ceiling is the highest version that has come from upstream. No row is newer.
+	Ceiling row.Version
 
 	tables []*Table
 	byID   map[row.Table]*Table
 	closed bool
+	damage damage
 }
 
 // Table is a table with its number within the set. Numbers are dense and never change.
@@ -50,16 +53,25 @@ func (s *Set) Existing(id row.Table) *Table { return s.byID[id] }
 // Tables lists the tables by number.
 func (s *Set) Tables() []*Table { return s.tables }
 
-// Get returns the Answer for a key. The table may be nil.
+// Get returns the Answer for a key, which is good only if the set is not Damaged afterwards. The table may be nil.
 func (s *Set) Get(table *Table, key row.Key) row.Row {
 	found := row.Row{Key: key}
 	if table != nil {
 		found.Version = table.Dropped
 		if slot, present := table.Find(key); present {
-			found = table.Row(slot)
+			found = s.Read(table, slot)
+		} else {
+			for slot := range table.Candidates(key) {
+				s.Read(table, slot)
+			}
 		}
 	}
 	return s.Answer(found)
+}
+
+// Advance moves the frontier up to a version that has come from upstream.
+func (s *Set) Advance(frontier row.Version) {
+	s.Frontier, s.Ceiling = frontier, max(s.Ceiling, frontier)
 }
 
 // Answer returns a stored row as a reader sees it. A row that is not found has

@@ -19,7 +19,7 @@ func filled(rows int) *Table {
 	return table
 }
 
-// BenchmarkLookup copies out rows drawn evenly, so that most miss the processor's cache.
+// BenchmarkLookup checks and copies out rows drawn evenly, so that most miss the processor's cache.
 func BenchmarkLookup(b *testing.B) {
 	for _, rows := range []int{10_000, 4_000_000} {
 		table := filled(rows)
@@ -35,7 +35,9 @@ func BenchmarkLookup(b *testing.B) {
 					}
 					for _, key := range keys {
 						slot, _ := table.Find(key)
-						copy(value, table.Row(slot).Value)
+						if table.Intact(slot) {
+							copy(value, table.Row(slot).Value)
+						}
 					}
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(keys)), "ns/row")

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
@@ -129,6 +130,22 @@ func (x *index) remove(key row.Key) {
 	x.changes++
 }
 
+// removeSlots looks at no record. The slots are in ascending order.
+func (x *index) removeSlots(slots []Slot) {
+	for place := 0; place < len(x.directory); {
+		s := x.directory[place]
+		// Backward, because a removal moves the entries that follow it.
+		for position, e := range slices.Backward(s.entries) {
+			if _, found := slices.BinarySearch(slots, e.slot()); found {
+				s.remove(position)
+				x.count--
+			}
+		}
+		place += 1 << (x.depth - s.depth)
+	}
+	x.changes++
+}
+
 // makeRoom splits or enlarges the segment of key until it can take one more.
 func (x *index) makeRoom(key row.Key) {
 	for {
@@ -192,7 +209,8 @@ func (x *index) scanSegment(first, last row.Key, yield func(Slot) bool) (next ro
 			x.records.Prefetch(uint32(ahead.slot()), true)
 		}
 		key := x.key(e.slot())
-		if key > last || !yield(e.slot()) {
+		// A key that has lost its prefix is damaged. The caller must see that row, and not an early end.
+		if key > last && prefixOf(key) == e.prefix() || !yield(e.slot()) {
 			return 0, false
 		}
 		if x.changes != changes {

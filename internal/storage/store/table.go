@@ -2,7 +2,7 @@
 //
 // Rows live in a slab, outside the Go heap, as fixed-width records:
 //
-//	| 8 bytes: key | 8 bytes: version | value |
+//	| 8 bytes: key | 8 bytes: version | value | 4 bytes: checksum |
 //
 // An index of about ten bytes a row finds them by key and lists them in key order.
 //
@@ -22,6 +22,7 @@ import (
 const (
 	versionOffset = 8
 	valueOffset   = 16
+	checksumBytes = 4
 )
 
 // Slot is where a row lives. Slots are dense from zero, so they can index
@@ -46,7 +47,7 @@ type Table struct {
 
 // NewTable returns an empty table. Close returns its memory.
 func NewTable(id row.Table) *Table {
-	t := &Table{id: id, records: *NewSlab(valueOffset + id.Width())}
+	t := &Table{id: id, records: *NewSlab(valueOffset + id.Width() + checksumBytes)}
 	t.index = newIndex(&t.records)
 	return t
 }
@@ -114,7 +115,7 @@ func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(s
 // TellingBits returns a number of leading bits in which a key that is present differs from all others.
 func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
 
-// Insert adds a tombstone of version zero. The key must be absent.
+// Insert adds a tombstone of version zero, which is not Intact until it is Set. The key must be absent.
 func (t *Table) Insert(key row.Key) Slot {
 	slot := Slot(t.records.Allocate())
 	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
@@ -138,7 +139,7 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 		t.layerBytes += int64(len(value) - len(t.layers[slot]))
 		t.layers[slot] = slices.Clone(value)
 	case value == nil:
-	case len(value) == len(record)-valueOffset:
+	case len(value) == len(record)-valueOffset-checksumBytes:
 		copy(record[valueOffset:], value)
 	default:
 		panic(fmt.Sprintf("store: a value of %d bytes in table %v", len(value), t.id))
@@ -146,6 +147,7 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
 	t.setLive(slot, value != nil)
 	t.newest = max(t.newest, version)
+	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
 }
 
 // Row returns the row in a slot. The value of a fixed-width row is the store's
@@ -160,12 +162,13 @@ func (t *Table) Row(slot Slot) row.Row {
 	case t.id.Dense():
 		found.Value = t.layers[slot]
 	case t.isLive(slot):
-		found.Value = record[valueOffset:]
+		end := len(record) - checksumBytes
+		found.Value = record[valueOffset:end:end]
 	}
 	return found
 }
 
-// Remove forgets a row, leaving no tombstone.
+// Remove forgets a row, leaving no tombstone. The row must be Intact; see Discard.
 func (t *Table) Remove(slot Slot) {
 	t.Set(slot, 0, nil)
 	t.tombstones--
@@ -173,7 +176,7 @@ func (t *Table) Remove(slot Slot) {
 	t.records.Free(uint32(slot))
 }
 
-// RemoveUpTo forgets every row up to a version, and reports whether that was all
+// RemoveUpTo forgets every intact row up to a version, and reports whether that was all
 // of them. If so it visits none, and returns their memory.
 func (t *Table) RemoveUpTo(version row.Version) (emptied bool) {
 	if t.newest <= version {
@@ -181,7 +184,7 @@ func (t *Table) RemoveUpTo(version row.Version) (emptied bool) {
 		return true
 	}
 	for slot := range t.Scan(row.Range{}.Keys()) {
-		if t.Row(slot).Version <= version {
+		if t.Row(slot).Version <= version && t.Intact(slot) {
 			t.Remove(slot)
 		}
 	}

@@ -1,0 +1,177 @@
+package e2e
+
+import (
+	"bytes"
+	byteorder "encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// These tests flip bits in the memory of running nodes, through /proc. All that they
+// know of the code is that a stored row is its key, its version and its value, in a run.
+const (
+	keyBit     = 0
+	versionBit = 64
+	valueBit   = 128
+)
+
+var usersTable = row.NewTable("users", row.FP32, 4)
+
+// startWithUsers starts a cluster that holds 200 users, each published by itself or with few others.
+func startWithUsers(t *testing.T) (cluster, *trainer) {
+	plan := smallest()
+	plan.Binary, plan.Copies = plainBinary, 2 // the race detector's mappings are too large to search
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	for first := uint64(0); first < 200; first += 10 {
+		var ids []uint64
+		for id := range uint64(10) {
+			ids = append(ids, first+id)
+		}
+		c.publishUsers(trainer, 1, ids, nil)
+	}
+	c.awaitEqual(trainer)
+	return c, trainer
+}
+
+// flip flips one bit of a user's row, wherever the node has that row in memory.
+func (c cluster) flip(node *local.Process, t *trainer, id uint64, bit int) {
+	c.t.Helper()
+	latest := t.latest(rowName{"users", id})
+	stored := byteorder.LittleEndian.AppendUint64(nil, uint64(usersTable.Key(id)))
+	stored = append(byteorder.LittleEndian.AppendUint64(stored, latest.version), latest.value...)
+	c.await(func() error {
+		c.must(node.Signal(syscall.SIGSTOP))
+		defer func() { c.must(node.Signal(syscall.SIGCONT)) }()
+		return flipInMemory(node.ID(), stored, bit)
+	})
+}
+
+func flipInMemory(process int, wanted []byte, bit int) error {
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process))
+	if err != nil {
+		return err
+	}
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", process), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	outcome := fmt.Errorf("process %d does not hold the row", process)
+	for line := range strings.Lines(string(mappings)) {
+		var start, end int64
+		var access string
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); err != nil || access != "rw-p" {
+			continue
+		}
+		contents := make([]byte, end-start)
+		_, _ = memory.ReadAt(contents, start) // what cannot be read holds no rows
+		for at := bytes.Index(contents, wanted); at >= 0; at = bytes.Index(contents, wanted) {
+			at += bit / 8
+			contents[at] ^= 1 << (bit % 8)
+			_, outcome = memory.WriteAt(contents[at:at+1], start+int64(at))
+		}
+	}
+	return outcome
+}
+
+// awaitUser waits until a host answers for a user. That first answer must be the row as it was last published.
+func (c cluster) awaitUser(node *local.Process, t *trainer, id uint64) {
+	c.t.Helper()
+	rows := c.awaitUsers(node, []uint64{id})
+	if want := t.latest(rowName{"users", id}); rows.Versions[0] != want.version || !bytes.Equal(rows.Value(0), want.value) {
+		c.t.Fatalf("%s served user %d as %x at version %d, and not as %x at %d", node.Name, id, rows.Value(0), rows.Versions[0], want.value, want.version)
+	}
+}
+
+func TestAVersionThatFlippedInARelayIsNotServedAndBlocksNoWrite(t *testing.T) {
+	c, trainer := startWithUsers(t)
+	for _, relay := range c.Relays["europe"] {
+		c.flip(relay, trainer, 7, versionBit+60)
+	}
+	for _, host := range c.Hosts {
+		host.Kill()
+		c.must(os.RemoveAll(host.Data))
+		c.must(host.Start())
+	}
+	for _, host := range c.Hosts {
+		c.awaitUser(host, trainer, 7)
+	}
+	c.awaitStatus(`europe-relay-\d.*check this machine's memory`)
+
+	// Nothing reads this row before it is written again.
+	for _, node := range append(c.Relays["europe"], c.Hosts...) {
+		c.flip(node, trainer, 8, versionBit+59)
+	}
+	c.publishUsers(trainer, 2, []uint64{7, 8}, nil)
+	c.awaitEqual(trainer)
+}
+
+func TestAHostServesNoFlippedBit(t *testing.T) {
+	c, trainer := startWithUsers(t)
+	host := c.Hosts[0]
+	for id, bit := range []int{keyBit + 3, keyBit + 62, versionBit, versionBit + 22, versionBit + 50, versionBit + 63, valueBit + 9} {
+		c.flip(host, trainer, uint64(id), bit)
+		c.awaitUser(host, trainer, uint64(id))
+	}
+	c.awaitStatus(host.Name + `.*check this machine's memory`)
+
+	c.publishUsers(trainer, 2, []uint64{20}, nil) // so that there is something to save
+	c.awaitEqual(trainer)
+	c.flip(host, trainer, 20, valueBit)
+	c.must(host.Stop())
+	c.must(host.Start())
+	c.awaitReadyz(host)
+	c.awaitUser(host, trainer, 20)
+}
+
+func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
+	c, trainer := startWithUsers(t)
+	c.flip(c.Relays["europe"][0], trainer, 1, versionBit+1)
+	c.flip(c.Relays["europe"][0], trainer, 2, keyBit+40)
+	c.flip(c.Relays["europe"][1], trainer, 3, valueBit+100)
+	c.flip(c.Hosts[0], trainer, 4, versionBit+61)
+	c.flip(c.Hosts[1], trainer, 5, versionBit+2)
+	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
+	c.must(err)
+	var mended uint64
+	for _, audit := range response.Audits {
+		mended += audit.RelayRowsMended + audit.HostRowsMended
+		if !audit.Complete {
+			t.Errorf("the audit of %s is incomplete", audit.Relay)
+		}
+	}
+	if mended != 5 {
+		t.Errorf("verify reports %d mended rows, of 5", mended)
+	}
+	c.awaitEqual(trainer)
+}
+
+func TestAnOriginNodeFeedsNoFlippedBit(t *testing.T) {
+	c, trainer := startWithUsers(t)
+	for _, node := range c.Origins { // all three, so that no majority can help
+		c.flip(node, trainer, 7, versionBit+60)
+		c.flip(node, trainer, 8, valueBit)
+	}
+	region := append(c.Relays["europe"], c.Hosts...)
+	for _, node := range region {
+		node.Kill()
+		c.must(os.RemoveAll(node.Data))
+	}
+	for _, node := range region {
+		c.must(node.Start())
+	}
+	c.awaitUser(c.Hosts[0], trainer, 7)
+	c.awaitUser(c.Hosts[0], trainer, 8)
+	c.awaitStatus(`origin-\d.*check this machine's memory`)
+	c.publishUsers(trainer, 2, []uint64{7, 8}, nil)
+	c.awaitEqual(trainer)
+}

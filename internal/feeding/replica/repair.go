@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A copy that has found a damaged row (see rowset/damage.go) serves, sends and saves nothing.
+// A relay or host then discards the row and starts over with the rest, as it would with a
+// checkpoint that has no frontier: its new sessions compare every row, and fetch what is missing.
+// An origin node has nobody upstream, so its ledger loads the group from disk again.
+
+// Damaged reports whether the copy has found damage in its memory that is not yet repaired.
+func (c *Copy) Damaged() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.partition.Rows.Damaged()
+}
+
+// repairIfDamaged must follow all that reads rows for a session, before the lock is released.
+func (c *Copy) repairIfDamaged(now time.Duration) {
+	if !c.partition.Rows.Damaged() {
+		return
+	}
+	c.endOutbound()
+	if c.options.Self.Role == Origin {
+		return
+	}
+	for _, in := range slices.Clone(c.inbound) {
+		c.unsubscribe(in)
+	}
+	rows := c.partition.DiscardDamaged()
+	c.log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
+	c.node.repairs.add(now)
+	// A discarded row may have been served or fed, so the copy must prove again that it will not go backward.
+	c.started, c.restored, c.synced = now, false, nil
+	c.durable = 0
+}
+
+// ceilingDelay is how much later than a sample of the ceiling a mark must be to refute it. It
+// leaves an origin that has been overridden the time to move its versions above those that it lost.
+const ceilingDelay = 5 * time.Second
+
+// ceilingSample is a copy's ceiling at some time.
+type ceilingSample struct {
+	version row.Version
+	at      time.Duration
+}
+
+// checkCeiling holds the ceiling to the origin's own word. The ceiling follows the rows that
+// senders pass, so a bit that flips in a row on its way between two stores raises it too. But what
+// the copy held at some time had been published by then, and so cannot be above a later mark.
+func (c *Copy) checkCeiling(now time.Duration) {
+	rows, sample := c.partition.Rows, c.sampledCeiling
+	later := c.partition.Timeline.After(sample.at + ceilingDelay)
+	if sample.version != 0 && len(later) == 0 {
+		return
+	}
+	if sample.version != 0 && sample.version > c.partition.Timeline.Newest() {
+		// Sound rows that have arrived since the last mark go too, and are fetched again.
+		rows.LowerCeiling(c.partition.Timeline.Newest())
+	}
+	c.sampledCeiling = ceilingSample{version: rows.Ceiling, at: now}
+}
+
+// rememberRepairs is how long a node warns of its memory.
+const rememberRepairs = time.Hour
+
+// repairs counts the times that a node's copies have found damage.
+type repairs struct {
+	mu    sync.Mutex
+	count int
+	last  time.Duration
+}
+
+func (r *repairs) add(now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.count++
+	r.last = now
+}
+
+// MemoryTrouble says what to do if a relay or host has lately found damage in its memory, and is otherwise nil.
+func (n *Node) MemoryTrouble(now time.Duration) error {
+	n.repairs.mu.Lock()
+	defer n.repairs.mu.Unlock()
+	if n.repairs.count == 0 || now-n.repairs.last > rememberRepairs {
+		return nil
+	}
+	return fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", n.repairs.count)
+}

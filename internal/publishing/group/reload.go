@@ -1,0 +1,54 @@
+package group
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// reload replaces a machine that memory has damaged, by loading the checkpoint and replaying the
+// log. Neither has the damage, since an image that meets it is not saved. The member forgets no vote
+// and no entry, so it is safe even while the other two are down, or are reloading too.
+func (m *member) reload(now time.Duration) {
+	if m.saving || m.raft == nil {
+		return // a later poll will call again
+	}
+	m.log.Error("found damage in memory, and is loading the group from disk again: check this machine's memory")
+	m.reloads++
+	m.reloadedAt = now
+	m.stop()
+	m.saving, m.condition, m.currentAsOf = true, Condition{}, 0
+	var saved imageHeader
+	var failure error
+	m.node.run(Lane(m.number), func(now time.Duration) error {
+		saved, failure = m.loadCheckpoint(now, m.id)
+		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, disk.ErrDamaged) {
+			return nil
+		}
+		return failure
+	}, func(time.Duration) {
+		m.node.write(nil, func(time.Duration, []wal.Entry) { // startFrom needs no write to be on its way
+			m.saving = false
+			if m.group.member == m {
+				m.replayFrom(saved, failure)
+			}
+		})
+	})
+}
+
+func (m *member) replayFrom(saved imageHeader, failure error) {
+	if failure != nil || saved.Member != m.id {
+		if m.storage.base != founding {
+			m.vacate("its rows are damaged in memory, and its checkpoint is missing or damaged too")
+			return
+		}
+		saved = imageHeader{At: founding, Roster: m.firstRoster}
+		m.onMachine(m.machine.Reset, nil)
+	}
+	w := m.startFrom(saved)
+	m.findPending()
+	m.restart(w)
+}

@@ -1,0 +1,84 @@
+package rowset
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Memory flips bits. So whatever serves, sends, saves or compares a row gets it from Read, and
+// asks Damaged before it lets the result out. There are two checks. The row's checksum shows any
+// bit that flipped in the store. The ceiling shows a version that cannot have been published, even
+// if it has a good checksum.
+
+// ErrDamaged says that work was given up because of a damaged row.
+var ErrDamaged = errors.New("a row in memory is damaged")
+
+// damage is what Read has found. It has its own lock, because reads run together.
+type damage struct {
+	found atomic.Bool
+	mu    sync.Mutex
+	slots map[*Table][]store.Slot
+	// discards counts the calls of DiscardDamaged, each of which spoils a Save in progress.
+	discards int
+}
+
+// Read returns the row in a slot. If the row fails a check, the set is Damaged from then on.
+func (s *Set) Read(table *Table, slot store.Slot) row.Row {
+	stored := table.Row(slot)
+	if stored.Version > s.Ceiling || !table.Intact(slot) {
+		s.damage.note(table, slot)
+	}
+	return stored
+}
+
+func (d *damage) note(table *Table, slot store.Slot) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.slots == nil {
+		d.slots = map[*Table][]store.Slot{}
+	}
+	if at, known := slices.BinarySearch(d.slots[table], slot); !known {
+		d.slots[table] = slices.Insert(d.slots[table], at, slot)
+	}
+	d.found.Store(true)
+}
+
+// Damaged reports whether a row has failed a check, or the set's own versions are out of order.
+func (s *Set) Damaged() bool {
+	return s.damage.found.Load() || s.Frontier > s.Ceiling || s.Horizon > s.Frontier
+}
+
+// LowerCeiling corrects a ceiling that is known to be too high, and finds the rows above the new one.
+func (s *Set) LowerCeiling(ceiling row.Version) {
+	s.Ceiling = ceiling
+	for _, table := range s.tables {
+		for slot := range table.Scan(row.Range{}.Keys()) {
+			s.Read(table, slot)
+		}
+	}
+}
+
+// DiscardDamaged removes the rows that have failed a check, calling forget for each first, and
+// returns how many there were. Nobody knows which keys and versions they had, so the set no longer
+// claims to hold every change up to any version: it is like one part way through its first load.
+func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
+	for _, table := range s.tables {
+		slots := s.damage.slots[table]
+		if len(slots) == 0 {
+			continue
+		}
+		for _, slot := range slots {
+			forget(table, slot)
+		}
+		table.Discard(slots)
+		rows += len(slots)
+	}
+	s.damage = damage{discards: s.damage.discards + 1}
+	s.Frontier, s.Horizon = 0, 0
+	return rows
+}
