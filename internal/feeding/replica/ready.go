@@ -17,6 +17,8 @@ type readiness struct {
 	// restored: the copy holds all that it may have served or fed before this
 	// start. The disk cannot show that, since it may be an old one.
 	restored bool
+	// repairing says that it is not restored because it has discarded damaged rows.
+	repairing bool
 	// synced names the restored relays that a host has been level with since it started.
 	synced []string
 }
@@ -26,12 +28,14 @@ type Reason uint8
 
 // The reasons to refuse.
 const (
-	// Restoring: the copy may lack rows that it served before its last start, or before memory damaged one.
+	// Restoring: the copy may lack rows that it served before its last start.
 	Restoring Reason = iota + 1
 	// Stale: the copy cannot prove that it is within the bound.
 	Stale
 	// Stopped: the node no longer holds the partition.
 	Stopped
+	// Repairing: the copy has found a damaged row, and may lack it still.
+	Repairing
 )
 
 // NotReady is a copy's refusal to answer.
@@ -50,7 +54,9 @@ func (e *NotReady) Error() string {
 	case e.Reason == Stopped:
 		return fmt.Sprintf("partition %d is no longer held here", e.Partition)
 	case e.Reason == Restoring:
-		return fmt.Sprintf("partition %d is catching up after a start or a memory error", e.Partition)
+		return fmt.Sprintf("partition %d is catching up after a start", e.Partition)
+	case e.Reason == Repairing:
+		return fmt.Sprintf("partition %d is fetching rows that were damaged in memory", e.Partition)
 	case e.Age == UnknownAge:
 		return fmt.Sprintf("partition %d has no proof of freshness yet", e.Partition)
 	}
@@ -69,7 +75,9 @@ func (c *Copy) ready(now time.Duration) error {
 	switch {
 	case c.closed:
 		reason = Stopped
-	case !c.restored || c.partition.Rows.Damaged():
+	case c.repairing || c.partition.Rows.Damaged():
+		reason = Repairing
+	case !c.restored:
 		reason = Restoring
 	case !c.gate.Admits(now-c.asOf(), c.node.Bound()):
 		reason = Stale
@@ -113,7 +121,7 @@ func (c *Copy) syncedWith(relay string) {
 
 func (c *Copy) restore() {
 	if !c.restored {
-		c.restored = true
+		c.restored, c.repairing = true, false
 		c.notifyAll()
 	}
 }

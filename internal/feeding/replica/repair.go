@@ -37,7 +37,7 @@ func (c *Copy) repairIfDamaged(now time.Duration) {
 	c.log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
 	c.node.repairs.add(now)
 	// A discarded row may have been served or fed, so the copy must prove again that it will not go backward.
-	c.started, c.restored, c.synced = now, false, nil
+	c.started, c.restored, c.repairing, c.synced = now, false, true, nil
 	c.durable = 0
 }
 

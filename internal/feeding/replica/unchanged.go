@@ -32,7 +32,7 @@ func (c *Copy) RemoveUnchanged(version row.Version, writes []Write, unchanged fu
 		table.Prefetch(keys)
 		for _, write := range some {
 			present := rows.Get(table, write.Key)
-			if !present.Deleted() && present.Version < version && bytes.Equal(present.Value, write.Value) {
+			if !rows.Damaged() && !present.Deleted() && present.Version < version && bytes.Equal(present.Value, write.Value) {
 				unchanged(write, present.Version)
 			} else {
 				changed = append(changed, write)

@@ -38,7 +38,7 @@ func causeOf(refusal error) freshetv1.UnreadyCause {
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
 	case held != nil && held.Reason == replica.Stale:
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_STALE
-	case held != nil && held.Reason == replica.Restoring:
+	case held != nil && (held.Reason == replica.Restoring || held.Reason == replica.Repairing):
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_CATCHING_UP
 	}
 	return freshetv1.UnreadyCause_UNREADY_CAUSE_IN_TRANSITION

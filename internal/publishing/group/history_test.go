@@ -119,6 +119,8 @@ type watcher struct {
 	place
 	// confirmed is the last moment, in true time, that it has vouched for.
 	confirmed time.Duration
+	// damaged has it say that memory has damaged its rows, until they are replaced.
+	damaged bool
 }
 
 type place struct{ Count, Chain uint64 }
@@ -148,6 +150,7 @@ func (w *watcher) Confirm(asOf time.Duration) {
 func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
 	condition.Warm, condition.Reach = condition.Warm && !w.process.cold, w.process.reach
+	condition.Damaged = condition.Damaged || w.damaged
 	if !w.history.calm && w.history.chance(0.05) {
 		condition.Notes = append(condition.Notes, []byte("note"))
 	}
@@ -162,7 +165,7 @@ func (w *watcher) Audit() {
 }
 
 func (w *watcher) Reset(now time.Duration) {
-	w.place = place{}
+	w.place, w.damaged = place{}, false
 	w.Ledger.Reset(now)
 }
 
@@ -170,6 +173,7 @@ func (w *watcher) Load(now time.Duration, r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &w.place); err != nil {
 		return err
 	}
+	w.damaged = false
 	if w.process.forgery != 0 {
 		r = w.history.forge(r, w.process.forgery)
 	}

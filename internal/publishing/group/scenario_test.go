@@ -198,3 +198,24 @@ func TestTheLogStaysShortWhileAMemberIsAway(t *testing.T) {
 		}
 	})
 }
+
+// With one member away, a member that gave up its data or its votes would stop the group for good.
+func TestDamagedMembersReloadWithoutAnyoneElse(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.machines[2].keepDown()
+		for range 6 { // the first reloads come before any checkpoint
+			for _, m := range w.machines[:2] {
+				m.process.watchers[0].damaged = true
+			}
+			w.run(time.Second)
+			before := w.histories[0].version
+			if w.run(8 * time.Second); w.histories[0].version == before {
+				w.violate("the group has stopped: %s", w.excuses(0))
+			}
+		}
+		if s := w.machines[0].process.status(0); s.Outvoted != 6 || !strings.Contains(s.Divergence, "check this machine's memory") {
+			w.violate("after 6 reloads its status is %+v", s)
+		}
+		w.machines[2].bringUp()
+	})
+}
