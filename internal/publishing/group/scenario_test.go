@@ -202,6 +202,7 @@ func TestTheLogStaysShortWhileAMemberIsAway(t *testing.T) {
 // With one member away, a member that gave up its data or its votes would stop the group for good.
 func TestDamagedMembersReloadWithoutAnyoneElse(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
+		w.forged = true
 		w.machines[2].keepDown()
 		for range 6 { // the first reloads come before any checkpoint
 			for _, m := range w.machines[:2] {
