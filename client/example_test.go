@@ -15,6 +15,13 @@ func ExampleEncode() {
 	// Output: 6 bytes: [0.5 -2 0.099975586]
 }
 
+func ExampleGrid_Encode() {
+	grid := client.Grid{Step: 0.125}
+	value := grid.Encode(nil, client.FP16, 7, []float32{0.51, -2.1, -0.01})
+	fmt.Println(client.Decode(nil, client.FP16, value))
+	// Output: [0.5 -2.125 0]
+}
+
 func ExamplePublisher() {
 	ctx := context.Background()
 	asTrainer, err := client.TLS("certs/trainer")
