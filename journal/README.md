@@ -32,6 +32,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A site's senders are counted by their peers](counting-the-senders.md)
 - [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
+- [Go and Python round to the same bits](rounding-to-the-same-bits.md)
+- [A row that rounds to what is published keeps its version](unchanged-rows.md)
 - [Which row goes next](priority-index.md)
 - [The last bytes](the-last-bytes.md)
 - [Hot rows starved at a cold start](a-cold-start.md)
