@@ -83,6 +83,8 @@ func TestAnyRowsSurviveExactly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := drawSample(t)
 		encoder.Compress = rapid.Bool().Draw(t, "compress")
+		encoder.Recent = row.Version(rapid.Uint64().Draw(t, "recent"))
+		decoder.Recent = encoder.Recent
 		block := encoder.Append([]byte("before"), s.table, s.changes)[len("before"):]
 		if rows, err := decoder.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) {
 			t.Fatalf("got %v, %v", rows, err)

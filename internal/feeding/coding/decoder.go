@@ -13,6 +13,9 @@ import (
 
 // Decoder reads blocks. The zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
+	// Recent must be the encoder's.
+	Recent row.Version
+
 	checksum
 	stack         bitstack.Reader
 	deltas        delta.Decoder
@@ -60,7 +63,7 @@ func (d *Decoder) Decode(block []byte, t row.Table, bases Bases) ([]row.Row, err
 }
 
 func (d *Decoder) popVersions() {
-	newest := d.stack.PopNumber()
+	newest := d.stack.PopNumber() ^ uint64(d.Recent/row.PerSecond)
 	d.first = column.Pop(&d.stack, d.first, len(d.rows))
 	d.second = column.Pop(&d.stack, d.second, len(d.rows))
 	for i := range d.rows {

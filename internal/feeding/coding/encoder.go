@@ -20,6 +20,8 @@ type Encoder struct {
 	Compress bool
 	// IgnoreGrids writes blocks for a release that knows nothing of grids. Rounded rows then cost as much as exact ones.
 	IgnoreGrids bool
+	// Recent is a version that the decoder will be given too, or zero. The nearer it is to the rows', the shorter the block.
+	Recent row.Version
 
 	checksum
 	stack   bitstack.Writer
@@ -91,7 +93,7 @@ func (e *Encoder) pushVersions(changes []*Change) {
 	}
 	e.pushColumn(len(changes), func(i int) uint64 { return uint64(changes[i].Version % row.PerSecond) })
 	e.pushColumn(len(changes), func(i int) uint64 { return newest - uint64(changes[i].Version/row.PerSecond) })
-	e.stack.PushNumber(newest)
+	e.stack.PushNumber(newest ^ uint64(e.Recent/row.PerSecond))
 }
 
 // pushColumn pushes field(0), field(1) and so on, calling it in that order.

@@ -34,6 +34,7 @@ type Receiver struct {
 	promised row.Version
 	applied  uint64
 	layer    assembly
+	numbered numberedTables
 	// telling says that the sender wants more of the history, from told on.
 	telling bool
 	told    rowset.Cursor
@@ -54,7 +55,8 @@ type Context struct {
 
 // Subscribe begins a session, and returns its first message.
 func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
-	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest()), KnowsGrids: true}
+	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest())}
+	request.KnowsGrids, request.KnowsAbbreviations = true, true
 	for _, table := range p.Rows.Tables() {
 		request.Tables = append(request.Tables, uint64(table.ID()))
 	}
@@ -117,9 +119,17 @@ func (r *Receiver) start(start *wire.Start) error {
 }
 
 func (r *Receiver) applyRows(context Context, block *wire.Rows) error {
-	table, err := r.partition.tableNamed(block.Table)
+	id, resolved := r.numbered.resolve(block)
+	if !resolved {
+		return errMalformed
+	}
+	table, err := r.partition.tableNamed(id)
 	if err != nil || table.ID().Dense() {
 		return errMalformed
+	}
+	context.Decoder.Recent = 0
+	if block.TableNumber != 0 {
+		context.Decoder.Recent = r.promised
 	}
 	rows, err := context.Decoder.Decode(block.Block, table.ID(), liveRows{table})
 	if err != nil {

@@ -97,9 +97,7 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 		}
 	}
 	scratch.changes = changes
-	scratch.encoder.Compress, scratch.encoder.IgnoreGrids = f.delta, !s.knowsGrids
-	scratch.block = scratch.encoder.Append(scratch.block[:0], table.ID(), changes)
-	rows := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clone(scratch.block)}
+	rows := s.encode(table.ID(), scratch)
 	if slices.ContainsFunc(chosen, func(entry lack) bool { return entry.base != 0 }) {
 		rows.UpperSum = scratch.encoder.UpperSum()
 	}
@@ -108,4 +106,17 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 	}
 	s.sent++
 	return &wire.Message{Body: &wire.Message_Rows{Rows: rows}}
+}
+
+// encode codes the changes in scratch, as briefly as the receiver can understand.
+func (s *Sender) encode(table row.Table, scratch *Scratch) *wire.Rows {
+	rows, encoder := &wire.Rows{Table: uint64(table)}, &scratch.encoder
+	encoder.Compress, encoder.IgnoreGrids, encoder.Recent = s.feed.delta, !s.knowsGrids, 0
+	if s.numbers != nil {
+		s.numbers.abbreviate(rows)
+		encoder.Recent = s.promised
+	}
+	scratch.block = encoder.Append(scratch.block[:0], table, scratch.changes)
+	rows.Block = slices.Clone(scratch.block)
+	return rows
 }

@@ -37,6 +37,8 @@ type Sender struct {
 	drained, restored bool
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
+	// numbers is nil unless the session abbreviates.
+	numbers tableNumbers
 }
 
 // Pace is what the connection can take.
@@ -70,6 +72,9 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		tables:     len(rows.Tables()),
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
+	}
+	if f.delta && request.KnowsAbbreviations {
+		f.sender.numbers = tableNumbers{}
 	}
 	return f.sender
 }

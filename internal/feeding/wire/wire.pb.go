@@ -603,9 +603,11 @@ type Subscribe struct {
 	MarkVersions []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
 	MarkAgesMs   []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
 	// The receiver can decode rows that are coded on a grid. An older release cannot.
-	KnowsGrids    bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
+	// The same for Rows.table_number.
+	KnowsAbbreviations bool `protobuf:"varint,61,opt,name=knows_abbreviations,json=knowsAbbreviations,proto3" json:"knows_abbreviations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -690,6 +692,13 @@ func (x *Subscribe) GetMarkAgesMs() []uint64 {
 func (x *Subscribe) GetKnowsGrids() bool {
 	if x != nil {
 		return x.KnowsGrids
+	}
+	return false
+}
+
+func (x *Subscribe) GetKnowsAbbreviations() bool {
+	if x != nil {
+		return x.KnowsAbbreviations
 	}
 	return false
 }
@@ -1227,7 +1236,10 @@ type Rows struct {
 	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Mend  *Mend  `protobuf:"bytes,3,opt,name=mend,proto3" json:"mend,omitempty"`
 	// The upper half of the block's checksum. It is zero if the block has no bases, or comes from an older release.
-	UpperSum      uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
+	UpperSum uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
+	// The session's number for the table, from 1 up. Only the first message with each number has `table` too.
+	// If it is set, the block's versions count from the end of the last Progress, or else from Subscribe.frontier.
+	TableNumber   uint32 `protobuf:"varint,5,opt,name=table_number,json=tableNumber,proto3" json:"table_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1298,13 @@ func (x *Rows) GetMend() *Mend {
 func (x *Rows) GetUpperSum() uint32 {
 	if x != nil {
 		return x.UpperSum
+	}
+	return 0
+}
+
+func (x *Rows) GetTableNumber() uint32 {
+	if x != nil {
+		return x.TableNumber
 	}
 	return 0
 }
@@ -2066,7 +2085,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
-	"\x04body\"\xf4\x01\n" +
+	"\x04body\"\xa5\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -2077,7 +2096,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\a \x03(\x04R\n" +
 	"markAgesMs\x12\x1f\n" +
 	"\vknows_grids\x18< \x01(\bR\n" +
-	"knowsGrids\"\r\n" +
+	"knowsGrids\x12/\n" +
+	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
 	"\x05Hurry\"\x8c\x01\n" +
 	"\x05Start\x12\x1a\n" +
@@ -2109,12 +2129,13 @@ const file_wire_proto_rawDesc = "" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
 	"\x06values\x18\b \x03(\x06R\x06values\"/\n" +
 	"\x04Mend\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"w\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\x9a\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12&\n" +
 	"\x04mend\x18\x03 \x01(\v2\x12.freshet.wire.MendR\x04mend\x12\x1b\n" +
-	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\"\xcd\x01\n" +
+	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\x12!\n" +
+	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\"\xcd\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
