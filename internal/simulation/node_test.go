@@ -84,10 +84,12 @@ func (w *world) stop(n *node) {
 func fileOf(p partition.ID) string { return fmt.Sprint("partition-", p) }
 
 func (w *world) maybeSave(n *node) {
-	if !w.chance(0.01) {
-		return
+	if w.chance(0.01) {
+		w.save(n, partition.ID(w.random.IntN(partitions)))
 	}
-	p := partition.ID(w.random.IntN(partitions))
+}
+
+func (w *world) save(n *node, p partition.ID) {
 	held := n.replica.Copy(p)
 	var frontier row.Version
 	err := checkpoint.Write(n.disk, fileOf(p), "", func(file io.Writer) (err error) {

@@ -158,7 +158,15 @@ func expectNothingLeft(t *testing.T, meanwhile func(*world)) {
 			h.deletes = 1
 		}
 		w.publish(w.rows)
-		w.run(10*bound, func() { meanwhile(w) })
+		w.run(9*bound, func() { meanwhile(w) })
+		// A tombstone rightly stays until it is on disk. Real nodes save by a timer, but these
+		// only by chance, and about one copy in a thousand would go without for the whole test.
+		for _, n := range w.nodes {
+			for p := range partition.ID(partitions) {
+				w.save(n, p)
+			}
+		}
+		w.run(bound, func() { meanwhile(w) })
 		for _, n := range w.nodes {
 			status := n.replica.Status(w.clock(n))
 			for _, held := range status.Copies {
