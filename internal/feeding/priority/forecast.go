@@ -30,9 +30,7 @@ const (
 	recallPause = ticksInTarget / 100
 )
 
-func newForecast(planner *Planner) forecast {
-	return forecast{writes: &planner.writes, History: History{planner: planner}, updated: longAgo}
-}
+func newForecast(writes *meter) forecast { return forecast{writes: writes, updated: longAgo} }
 
 // read takes in lookups of a row. row is nil unless it is waiting.
 func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {

@@ -62,5 +62,5 @@ type Listener interface {
 	// Recall is like Read, for the lookups of the last span targets. Rows left out had none.
 	Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32)
 	// Shares is [History.Shares] for the receiver.
-	Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool)
+	Shares(ref Ref) (ofRow, ofTable float64, known bool)
 }

@@ -62,7 +62,7 @@ func newScheduler(planner *Planner) *scheduler {
 		lastPop:   longAgo,
 		deadlines: newDeadlines(planner.tick(planner.bound)),
 		turns:     newWheel(2*recheckWithin, shelfCount),
-		forecast:  newForecast(planner),
+		forecast:  newForecast(&planner.writes),
 	}
 	q.shelves = shelves{lists: &q.turns.lists, first: q.turns.spare()}
 	return q
@@ -127,8 +127,8 @@ func (q *scheduler) Hurry(now time.Duration) {
 
 func (q *scheduler) Heard() bool { return q.forecast.heard() }
 
-func (q *scheduler) Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool) {
-	return q.forecast.Shares(now, ref)
+func (q *scheduler) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
+	return q.forecast.Shares(ref)
 }
 
 func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {

@@ -12,11 +12,12 @@ func (p *Planner) WriteRate(now time.Duration, ref Ref) float64 {
 	return float64(p.writes.rate(p.tick(now), p.writes.get(ref))) / p.target.Seconds()
 }
 
-// Shares returns the shares of the receiver's lookups that go to a row and to its table.
-// It reports false if there have been none.
-func (h *History) Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, known bool) {
+// Shares returns the shares of the receiver's lookups that go to a row and to its table,
+// as of its last report. It reports false if there have been none.
+func (h *History) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
 	var all, table float64
-	listened := h.listened(max(h.planner.tick(now), h.lastRead))
+	// Just after a report a hot row would seem hotter than it is, so look from about half way to the next.
+	listened := h.listened(h.lastRead) + ticksInTarget/80
 	for number, total := range h.totals {
 		rate := total.at(listened) / h.totalSpan(listened)
 		all += rate
@@ -27,7 +28,7 @@ func (h *History) Shares(now time.Duration, ref Ref) (ofRow, ofTable float64, kn
 	if all == 0 {
 		return 0, 0, false
 	}
-	return min(float64(h.Rate(now, ref)), table) / all, table / all, true
+	return min(float64(h.reads.rate(listened, h.reads.get(ref))), table) / all, table / all, true
 }
 
 // totalMemory is how many targets it takes for a table's lookups to fade.

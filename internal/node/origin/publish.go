@@ -164,6 +164,9 @@ func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1
 	var repeatAt time.Duration
 	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
 		terms := *o.terms.Load()
+		if o.steering.isReplaying() {
+			delete(terms, 0) // publishers would believe its old grids
+		}
 		var grids map[string]grid.Grid
 		if _, leadsFirstGroup := terms[0]; leadsFirstGroup {
 			grids = o.grids()

@@ -58,6 +58,11 @@ func (s *steering) tableRoundings() []tableRounding { return *s.roundings.Load()
 // isSteered reports whether the controller chooses a table's grid.
 func isSteered(table config.Table) bool { return table.Precision.Auto && !table.ID().Dense() }
 
+// isReplaying reports whether the node has started, and has yet to reach the last grids in its log.
+func (s *steering) isReplaying() bool {
+	return !s.sampler.IsCurrent(0) && slices.ContainsFunc(s.origin.watcher.Current().Tables, isSteered)
+}
+
 // record returns a table's record, with the grid that is in force. The configuration
 // overrules the log at once, so that an operator never waits for a decision.
 func (s *steering) record(table config.Table) precision.Record {

@@ -83,6 +83,13 @@ func (s *Sampler) SetCurrent(group int, current bool) {
 	}
 }
 
+// IsCurrent returns what SetCurrent last said of a group.
+func (s *Sampler) IsCurrent(group int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.groups[group]
+}
+
 // Publish is the size of one publish in one group.
 type Publish struct {
 	Group                  int
