@@ -10,6 +10,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Marks travel apart from the frontier](proof-of-freshness.md)
 - [Dropping tombstones without bringing rows back](deletes.md)
 - [A drop is one fact, and each session begins with it](dropping-a-table.md)
+- [The origin records each table's shape](the-catalog.md)
+- [What a receiver can make its sender keep](trust-flows-down.md)
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Rows live in slabs, behind an index in key order](storage.md)

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +80,11 @@ func (c *Copy) prepareTables() {
 	recorded := c.node.Catalog()
 	for _, name := range recorded.Names() {
 		c.partition.Rows.Table(recorded.Tables[name])
+	}
+	if recorded == nil { // the node's own file is then the best guess, and an empty table changes no answer
+		for _, table := range slices.Sorted(maps.Keys(weights)) {
+			c.partition.Rows.Table(table)
+		}
 	}
 	for _, table := range c.partition.Rows.Tables() {
 		if weight, given := weights[table.ID()]; given {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/route"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -84,7 +83,6 @@ func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 		c := &chain{T: t}
 		c.origin, c.relay = c.add("origin", "training", Origin), c.add("relay", "east", Relay, relays...)
 		c.origin.Copy(0).SetLeading(true)
-		c.origin.Learn(&catalog.Catalog{Tables: map[string]row.Table{"cold": coldTable}, Settings: catalog.Settings{Bound: c.origin.Bound()}})
 		c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
 		c.connect(c.origin, c.relay, 6000)
 		for c.now < 2*chainTarget {

@@ -25,8 +25,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -89,7 +91,13 @@ type shard struct {
 	copies  []*replica.Copy
 	holds   []partition.ID
 	batches sync.Pool
+	// described has the tables that a relay named when the host joined.
+	described *catalog.Catalog
 }
+
+// catalog returns the catalog that came with the rows. Until one has, the described tables
+// stand in. Only a relay of a release without a catalog takes those from its own file.
+func (s *shard) catalog() *catalog.Catalog { return cmp.Or(s.Replica.Catalog(), s.described) }
 
 // Run runs a host until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, options Options) error {
@@ -230,6 +238,10 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 	}
 	node.Exchange.SetPeers(relaysOf(cluster, holds))
 	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds, chores: chores}
+	held.described = &catalog.Catalog{Tables: map[string]row.Table{}}
+	for _, table := range cluster.Tables {
+		held.described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
+	}
 	held.batches.New = func() any { return &batch{reader: node.Replica.NewReader()} }
 	for _, p := range holds {
 		held.copies[p] = node.Replica.Copy(p)

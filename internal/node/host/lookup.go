@@ -64,14 +64,14 @@ func (h *host) find(name string) (*shard, row.Table, error) {
 	if err := held.Cluster.Trouble(); err != nil {
 		return nil, 0, h.refuse(err)
 	}
-	if table, recorded := held.Replica.Catalog().Table(name); recorded {
+	if table, recorded := held.catalog().Table(name); recorded {
 		return held, table, nil
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
 	if err := held.Ready(); err != nil {
 		return nil, 0, h.refuse(err)
 	}
-	known := held.Replica.Catalog()
+	known := held.catalog()
 	if table, recorded := known.Table(name); recorded {
 		return held, table, nil
 	}

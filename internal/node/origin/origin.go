@@ -71,6 +71,8 @@ type origin struct {
 	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
 	groups      groups
+	// upgrading says that some origin node runs a release without a catalog.
+	upgrading atomic.Bool
 	// leaders passes on the calls of clients that do not find leaders themselves.
 	leaders  *leader.Finder
 	intake   *intake
@@ -257,7 +259,7 @@ func (o *origin) ready() error {
 func (o *origin) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := o.watcher.Current().Describe(o.self.Name)
 	o.cluster.Describe(description)
-	if !config.Overlay(description, o.replica.Catalog(), request) {
+	if !config.Overlay(description, o.catalogInForce(), request) {
 		if err := o.cluster.Trouble(); err != nil {
 			return nil, o.notReady(err)
 		}

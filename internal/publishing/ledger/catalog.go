@@ -23,9 +23,6 @@ func (l *Ledger) applyCatalog(body []byte) error {
 		return errMalformed
 	}
 	l.record(proposed)
-	if l.leading {
-		l.SetLeading(true) // it may have been waiting for its first catalog
-	}
 	return nil
 }
 

@@ -33,15 +33,3 @@ func TestANameKeepsItsFirstShapeThroughAnImage(t *testing.T) {
 		}
 	}
 }
-
-func TestALeaderFeedsNobodyUntilItHasACatalog(t *testing.T) {
-	f := newFixture(t)
-	f.SetLeading(true)
-	if f.copies[0].Status(0).Leading {
-		t.Error("it feeds with no catalog")
-	}
-	f.declare(table)
-	if !f.copies[0].Status(0).Leading {
-		t.Error("it does not feed")
-	}
-}

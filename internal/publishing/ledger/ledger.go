@@ -217,11 +217,11 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 	}
 }
 
-// SetLeading is part of group.Machine. A group feeds nobody until it has a catalog, without which no host can use its rows.
+// SetLeading is part of group.Machine.
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading
 	for _, held := range l.copies {
-		held.SetLeading(leading && l.Catalog() != nil)
+		held.SetLeading(leading)
 	}
 }
 
