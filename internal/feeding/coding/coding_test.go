@@ -95,6 +95,17 @@ func TestAnyRowsSurviveExactly(t *testing.T) {
 	})
 }
 
+func TestMeasureIsInRangeForAnyBytes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := drawSample(t)
+		for _, c := range s.changes {
+			if _, size := Measure(s.table, c.Base, c.Value); size < briefBytes || size > fullBytes+s.table.Width() {
+				t.Fatalf("%d bytes", size)
+			}
+		}
+	})
+}
+
 func TestDamageOrAWrongBaseNeverGivesAWrongRow(t *testing.T) {
 	decoder := new(Decoder)
 	rapid.Check(t, func(t *rapid.T) {

@@ -8,52 +8,49 @@ import (
 	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
-// Estimate returns about how many bytes Push takes for value, in a small part
-// of the time. It is never more than the value's length, which it is for an exact row with a nil base.
-//
-// It takes the weights that moved to have moved by Gaussian steps. The entropy
-// of those is the logarithm of their mean size over the spacing of the values
-// near them, plus a constant.
+// Estimate returns about how many bytes Push takes for value, in a small part of the time.
+// It is never more than the value's length, and is that for an exact row with a nil base.
 func Estimate(t row.Table, base, value []byte, steps weight.Steps) int {
+	if steps.Sizes == 0 && base != nil {
+		return 0
+	}
+	bits := estimateBits(t, base, value, steps)
+	if !(bits > 0 && bits < float64(8*len(value))) {
+		return len(value)
+	}
+	return int(bits/8) + 1
+}
+
+// estimateBits takes the weights of an exact row that moved to have moved by Gaussian steps. The entropy
+// of those is the logarithm of their mean size over the spacing of the values near them, plus a constant.
+func estimateBits(t row.Table, base, value []byte, steps weight.Steps) float64 {
 	const (
 		gaussianBits = 2.37 // log2(π√e)
 		trailerBits  = 44
 	)
-	if steps.Sizes == 0 && base != nil {
-		return 0
+	f, isFloat := lattices[t.Format()].(*floats)
+	if isFloat {
+		if bits, onGrid := f.estimateOnGrid(base, value, steps); onGrid {
+			return bits
+		}
+	}
+	if base == nil {
+		return float64(8 * len(value))
 	}
 	sizes, dimension := float64(steps.Sizes), float64(t.Dimension())
-	var bits float64
-	if f, ok := lattices[t.Format()].(*floats); ok {
-		if rounded, onGrid := f.estimateOnGrid(base, value, steps); onGrid {
-			return wholeBytes(rounded, len(value))
-		}
-		if base == nil {
-			return len(value)
-		}
-		surveyed := min(len(value), longSurvey)
-		if seemsGaussian(sizes, float64(steps.Squares), t.Dimension()) {
-			surveyed = min(surveyed, shortSurvey)
-		}
-		share, spacing := f.survey(base[:surveyed], value[:surveyed])
-		moved := max(share*dimension, 1)
-		bits = moved * (max(log2(sizes/moved)-spacing+gaussianBits, 1) + log2(dimension/moved))
-	} else if base == nil {
-		return len(value)
-	} else {
+	if !isFloat {
 		_, codes := weight.SplitInt8(value)
 		// Steps much smaller than a code are mostly rounded away.
 		size := 5.2 * sizes / dimension / float64(codes.Scale)
-		bits = trailerBits + dimension*log2(1+size*size)/2
+		return trailerBits + dimension*log2(1+size*size)/2
 	}
-	return wholeBytes(bits, len(value))
-}
-
-func wholeBytes(bits float64, most int) int {
-	if !(bits > 0 && bits < float64(8*most)) {
-		return most
+	surveyed := min(len(value), longSurvey)
+	if seemsGaussian(sizes, float64(steps.Squares), t.Dimension()) {
+		surveyed = min(surveyed, shortSurvey)
 	}
-	return int(bits/8) + 1
+	share, spacing := f.survey(base[:surveyed], value[:surveyed])
+	moved := max(share*dimension, 1)
+	return moved * (max(log2(sizes/moved)-spacing+gaussianBits, 1) + log2(dimension/moved))
 }
 
 // How many bytes of a row stand for all of it. A short survey is enough if

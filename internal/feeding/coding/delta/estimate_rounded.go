@@ -68,7 +68,7 @@ func (f *floats) motionFromFinerBase(g grid, base, value []byte) (others motion,
 	return others, float64(count-remaining) / float64(count)
 }
 
-// bits returns about the entropy of one step, among values that are a unit apart. It is the less of two
+// bits returns about the entropy of one step, among values that are a unit apart. It is the lesser of two
 // upper bounds. One suits long Gaussian steps. The other suits short or heavy-tailed ones: it says
 // whether a weight moved, which way, and how far by a geometric distribution.
 func (m motion) bits(unit float64) float64 {

@@ -20,7 +20,7 @@ type grid uint32
 const exact grid = 0
 
 // leastGain is how many low bits a grid must clear in a row to be worth naming.
-// An unrounded row has that many clear by chance about once in 50,000 times.
+// An unrounded row very seldom has that many clear by chance.
 // It is part of the wire format, since both ends find the grid of a base.
 const leastGain = 16
 
