@@ -1,36 +1,71 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
-func TestVerifyReportsWhatAnOverrideLostUntilItIsPublishedAgain(t *testing.T) {
-	c := start(t, smallest())
-	trainer := newTrainer(c.publisher("trainer"))
-	publish := func(weight float32, ids, deletes []uint64) {
-		batch := client.Batch{Table: "users", IDs: ids, Deletes: deletes}
-		for range ids {
-			batch.Values = client.Encode(batch.Values, client.FP32, []float32{1, 2, 3, weight})
+// forwardWitness looks up the same users again and again, and fails if a host goes backward for one.
+type forwardWitness struct {
+	cluster
+	ids    []uint64
+	served map[*local.Process][]uint64
+}
+
+func (w forwardWitness) look(host *local.Process) *client.Rows {
+	w.t.Helper()
+	rows := w.awaitUsers(host, w.ids)
+	for i, before := range w.served[host] {
+		if rows.Versions[i] < before {
+			w.t.Fatalf("%s went back from version %d to %d of user %d", host.Name, before, rows.Versions[i], w.ids[i])
 		}
-		c.must(trainer.publish(c.ctx, batch))
 	}
+	w.served[host] = rows.Versions
+	return rows
+}
+
+// awaitOrigins waits until a host serves the origin's values, under the origin's versions.
+func (w forwardWitness) awaitOrigins(host *local.Process) {
+	w.t.Helper()
+	origin := w.origin()
+	w.await(func() error {
+		got := w.look(host)
+		want, err := origin.Read(w.ctx, "users", w.ids)
+		for i := 0; err == nil && i < len(want); i++ {
+			if !bytes.Equal(got.Value(i), want[i].Value) || got.Found[i] && got.Versions[i] != want[i].Version {
+				err = fmt.Errorf("%s has user %d at version %d, and the origin at %d", host.Name, w.ids[i], got.Versions[i], want[i].Version)
+			}
+		}
+		return err
+	})
+}
+
+func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
+	plan := smallest()
+	plan.Regions, plan.Cuttable = []string{"asia", "europe"}, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
 	const changed, deleted, added, untouched = 1, 2, 3, 4
+	witness := forwardWitness{c, []uint64{changed, deleted, added, untouched}, map[*local.Process][]uint64{}}
+	asia, europe := c.Hosts[0], c.Hosts[1]
+
 	// The survivor has these, since no quorum can do without it.
 	survivor, others := c.Origins[0], c.Origins[1:]
 	others[0].Kill()
-	publish(1, []uint64{changed, deleted, untouched}, nil)
+	c.publishUsers(trainer, 1, []uint64{changed, deleted, untouched}, nil)
 	c.must(others[0].Start())
 	c.awaitWhole()
 
 	survivor.Kill()
-	publish(2, []uint64{changed, added}, []uint64{deleted})
+	c.publishUsers(trainer, 2, []uint64{changed, added}, []uint64{deleted})
 	c.awaitEqual(trainer)
+	witness.look(asia)
+	witness.look(europe)
+	c.SetCut("asia", c.Origins, true)
 	others[0].Kill()
 	others[1].Kill()
 	c.must(survivor.Start())
@@ -40,47 +75,18 @@ func TestVerifyReportsWhatAnOverrideLostUntilItIsPublishedAgain(t *testing.T) {
 	c.must(others[1].Start())
 	c.awaitWhole()
 
-	// Training goes on, in every group, but on other rows.
-	trainer.publisher = c.publisher("restarted")
-	var elsewhere []uint64
-	for id := range uint64(100) {
-		elsewhere = append(elsewhere, 100+id)
-	}
-	publish(3, elsewhere, nil)
-	c.awaitServed(elsewhere)
-	for range 2 { // it is no mend, so it is still so the second time
-		output, err := c.command("verify")
-		if lost := countLost(output); err == nil || lost != 2 || !strings.Contains(output, "publish the whole model again") {
-			t.Fatalf("verify found %d lost rows, of a change and a delete (%v):\n%s", lost, err, output)
+	// Nothing is published again. Asia comes back only when training has gone on, with other rows.
+	witness.awaitOrigins(europe)
+	c.publishUsers(newTrainer(c.publisher("restarted")), 3, []uint64{100, 101, 102, 103, 104, 105}, nil)
+	c.SetCut("asia", c.Origins, false)
+	witness.awaitOrigins(asia)
+
+	c.must(c.AwaitReady(c.ctx))
+	c.expectNothingToMend()
+	first := trainer.history[rowName{"users", changed}][0].value
+	for _, host := range c.Hosts {
+		if rows := witness.look(host); !bytes.Equal(rows.Value(0), first) || !rows.Found[1] || rows.Found[2] || !rows.Found[3] {
+			t.Errorf("%s does not serve the survivor's rows: it finds %v", host.Name, rows.Found)
 		}
 	}
-
-	if rows, err := c.reader("europe").Lookup(c.ctx, "users", []uint64{added}); err != nil || rows.Value(0) != nil {
-		t.Errorf("a row that the origin never had outlived an audit (%v)", err)
-	}
-
-	publish(4, []uint64{changed, added}, []uint64{deleted})
-	c.awaitEqual(trainer)
-	c.mustCommand("verify")
-}
-
-func (c cluster) awaitServed(users []uint64) {
-	reader := c.reader("europe")
-	c.await(func() error {
-		rows, err := reader.Lookup(c.ctx, "users", users)
-		for i := 0; err == nil && i < len(users); i++ {
-			if rows.Value(i) == nil {
-				err = fmt.Errorf("user %d has not arrived", users[i])
-			}
-		}
-		return err
-	})
-}
-
-func countLost(output string) (rows int) {
-	for _, match := range regexp.MustCompile(`hold (\d+) row`).FindAllStringSubmatch(output, -1) {
-		count, _ := strconv.Atoi(match[1])
-		rows += count
-	}
-	return rows
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 )
 
@@ -35,19 +34,5 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%s\n", audit.Relay, audit.RelayRowsMended, audit.Hosts, audit.HostRowsMended, state)
 	}
-	return errors.Join(columns.Flush(), incomplete, lostRows(response.Audits))
-}
-
-func lostRows(audits []*freshetv1.Audit) error {
-	var found []error
-	for _, audit := range audits {
-		if audit.RowsLost > 0 {
-			found = append(found, fmt.Errorf("%s or its hosts hold %d rows in a state that the origin has lost", audit.Relay, audit.RowsLost))
-		}
-	}
-	if found == nil {
-		return nil
-	}
-	return fmt.Errorf("%w\nEvery host that is fed from there may be serving them. An override leaves such rows, and no mend can take a version back: "+
-		"restart the trainers, publish the whole model again, and then verify", errors.Join(found...))
+	return errors.Join(columns.Flush(), incomplete)
 }

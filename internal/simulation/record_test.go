@@ -89,9 +89,6 @@ func (w *world) check() {
 		}
 		copies := n.replica.Status(w.clock(n)).Copies
 		w.checkLeaps(n, copies)
-		if slices.ContainsFunc(copies, func(held replica.CopyStatus) bool { return held.Lost > 0 }) {
-			w.fatalf("%s takes the origin to have lost rows", n.Name)
-		}
 		for range 4 {
 			h := pick(w.random, w.rows...)
 			w.checkHeld(n, h, copies[h.partition].Frontier)

@@ -1028,8 +1028,7 @@ type Audit struct {
 	// The rows that differed for no known reason, and were put right.
 	RelayRowsMended uint64 `protobuf:"varint,4,opt,name=relay_rows_mended,json=relayRowsMended,proto3" json:"relay_rows_mended,omitempty"`
 	HostRowsMended  uint64 `protobuf:"varint,5,opt,name=host_rows_mended,json=hostRowsMended,proto3" json:"host_rows_mended,omitempty"`
-	// The rows that the relay or its hosts hold in a state that the origin lost in an override. Only publishing them again
-	// puts that right. They are counted at the first copy that has them, and not at those that it feeds.
+	// Always zero: an override leaves no rows in a state that the origin has lost.
 	RowsLost      uint64 `protobuf:"varint,6,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,12 +29,6 @@ func (s *Sender) Audit() { s.audit.wanted = true }
 // Auditing reports whether an audit is wanted or running.
 func (s *Sender) Auditing() bool { return s.audit.wanted || s.audit.running != nil }
 
-// TakeLost returns how many rows the audit that has just ended found here in a state that the origin has lost.
-func (r *Receiver) TakeLost() (rows int) {
-	rows, r.lost = r.lost, 0
-	return rows
-}
-
 func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 	a := &s.audit
 	if a.owed > 0 {

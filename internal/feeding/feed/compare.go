@@ -232,7 +232,7 @@ func (c *comparison) audited(now time.Duration, f *Feed, ref priority.Ref, curre
 		return false
 	}
 	if theirs.version > current.Version {
-		// If our frontier covers that version, it was lost. The mend will change nothing, but the receiver counts it.
+		// If our frontier covers that version, it was never published.
 		return theirs.version <= f.partition.Rows.Frontier
 	}
 	f.delivered(now, ref, scope{}.holding(current))

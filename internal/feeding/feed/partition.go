@@ -92,25 +92,24 @@ func (p *Partition) findOrInsert(table *rowset.Table, key row.Key) (store.Slot, 
 //
 // A sender that is below the horizon may not know that the row was deleted.
 //
-// If we hold a newer state that the sender's frontier covers, the origin has lost that state, in an override.
-// It stays, since a version never goes backward.
-func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version) (lost bool) {
+// If we hold a newer version that the sender's frontier covers, that version was never published: it is
+// damage that got past the checksum. An audit replaces it, because an audit's sender has just been audited itself.
+func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Version, audited bool) {
 	if senderFrontier < p.Rows.Horizon || r.Version <= table.Dropped {
-		return false
+		return
 	}
 	if _, present := table.Find(r.Key); !present && r.Deleted() {
-		return false
+		return
 	}
 	slot, old := p.findOrInsert(table, r.Key)
 	if bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
-		return false
+		return
 	}
-	if old.Version > r.Version {
-		return old.Version <= senderFrontier
+	if old.Version > r.Version && (!audited || old.Version > senderFrontier) {
+		return
 	}
 	p.Mended++
 	p.set(table, slot, r)
-	return false
 }
 
 func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {

@@ -38,9 +38,8 @@ type Receiver struct {
 	// telling says that the sender wants more of the history, from told on.
 	telling bool
 	told    rowset.Cursor
-	// audited says that the last comparison was an audit, and lost is what TakeLost will return.
+	// audited says that the last comparison was an audit.
 	audited bool
-	lost    int
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -181,8 +180,8 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 		p.Prefetch(table, keys)
 		for _, each := range batch {
 			p.Merge(table, each, arrival)
-			if mend != nil && p.mend(table, each, row.Version(mend.SenderFrontier)) && r.audited {
-				r.lost++
+			if mend != nil {
+				p.mend(table, each, row.Version(mend.SenderFrontier), r.audited)
 			}
 		}
 	}

@@ -62,6 +62,9 @@ func (t *Timeline) Add(mark Mark) {
 	}
 }
 
+// Clear forgets every mark.
+func (t *Timeline) Clear() { t.marks = nil }
+
 func (t *Timeline) thin() {
 	newest, kept := t.marks[len(t.marks)-1].AsOf, t.marks[:1]
 	for i, mark := range t.marks[1:] {

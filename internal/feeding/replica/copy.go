@@ -28,8 +28,8 @@ type Copy struct {
 	closed   bool
 	outbound []*outbound
 	inbound  []*inbound
-	// audits counts the audits of this copy that have finished, and lost the rows that the last one found the origin to have lost.
-	audits, lost int
+	// audits counts the audits of this copy that have finished.
+	audits int
 	// inquiries are the questions to relays that are still open.
 	inquiries []*Inquiry
 

@@ -95,9 +95,6 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 		return nil
 	case *wire.Message_Audited:
 		c.audits++
-		if c.lost = in.receiver.TakeLost(); c.lost > 0 {
-			c.log.Warn("holding rows that the origin has lost; see docs/origin.md on overriding", "from", in.peer.remote.Name, "rows", c.lost)
-		}
 		c.audit(in.peer) // not before: a copy that is part mended would spread the rest
 		return nil
 	case *wire.Message_Progress:

@@ -68,6 +68,17 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 	}
 }
 
+// CommitOverride is Commit for the version that an override begins with; see feed/restamp.go.
+func (c *Copy) CommitOverride(version row.Version) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || version <= c.partition.Rows.Frontier {
+		return
+	}
+	c.endOutbound()
+	c.partition.Restamp(version)
+}
+
 // Confirm records that a leader, confirmed after asOf, had published nothing above version.
 // Every proof of freshness in the cluster begins here.
 func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
@@ -90,7 +101,7 @@ func (c *Copy) SetLeading(leading bool) {
 }
 
 // isBehind reports whether a subscriber knows of versions that this origin copy lacks.
-// Either the copy has been deposed, or an override lost those versions. In the second case
+// Either the copy has been deposed, or the origin has lost those versions. In the second case
 // the region would take new rows for old ones, and our marks for proof that it lacks
 // nothing. So it gets no session, and goes stale, until our versions have passed its own.
 func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe) bool {

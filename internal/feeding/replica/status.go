@@ -32,9 +32,7 @@ type CopyStatus struct {
 	ImportsFrom string
 	// Audits counts the audits of this copy that have finished, and Mended the rows put right.
 	Audits, Mended int
-	// Lost is how many rows the last audit found in a state that the origin has lost.
-	Lost  int
-	Feeds []FeedStatus
+	Feeds          []FeedStatus
 }
 
 // FeedStatus is one feed that leaves a copy.
@@ -82,7 +80,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	frontier := c.partition.Rows.Frontier
 	status := CopyStatus{
 		Partition: c.id, Frontier: frontier, Age: c.age(now, frontier),
-		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended, Lost: c.lost, BaseBytes: c.partition.BaseBytes(),
+		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended, BaseBytes: c.partition.BaseBytes(),
 	}
 	status.Rows, status.Tombstones, status.Bytes = c.partition.Rows.Size()
 	if c.options.Self.Role != Origin {

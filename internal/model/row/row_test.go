@@ -38,3 +38,14 @@ func TestTableDescribesItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestANewEraIsAboveWhateverAClockStampedAndStillReadsAsATime(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0).UTC()
+	survivor := Version(0).Next(now)
+	lost := survivor.Next(now.AddDate(1000, 0, 0))
+	first := survivor.NextEra(now)
+	later := first.Next(now.Add(time.Minute))
+	if first <= lost || !first.Time().Equal(now) || later != first+60*PerSecond || later.NextEra(time.Unix(0, 0)) <= later {
+		t.Errorf("after %d and %d come %d and %d", survivor, lost, first, later)
+	}
+}

@@ -6,6 +6,9 @@ import "time"
 // the second in which the leader stamped it, plus a count within that second.
 // Counting, where the clock's own fraction would do, makes a version cheap to send.
 //
+// Each override of the partition's group begins an era, whose number is put in
+// front of those sixteen digits. So it is above all that the override lost, whatever the clocks said.
+//
 // Only people read a version as a time. No promise rests on a wall clock.
 // Zero is older than every published version.
 type Version uint64
@@ -13,11 +16,22 @@ type Version uint64
 // PerSecond is how many versions one second has room for.
 const PerSecond = 1_000_000
 
+// perEra is how many one era has room for. That lasts until the year 2286.
+const perEra = 10_000_000_000 * PerSecond
+
 // Next returns the version that follows v when the wall clock reads now.
 // It is greater than v whatever the clock says.
 func (v Version) Next(now time.Time) Version {
-	return max(v+1, Version(max(now.Unix(), 0))*PerSecond)
+	return max(v+1, v/perEra*perEra+withinEra(now))
+}
+
+// NextEra returns the first version of the era that follows v's.
+func (v Version) NextEra(now time.Time) Version { return (v/perEra+1)*perEra + withinEra(now) }
+
+func withinEra(now time.Time) Version {
+	const lastSecond = perEra/PerSecond - 1
+	return Version(min(max(now.Unix(), 0), lastSecond)) * PerSecond
 }
 
 // Time returns roughly when v was stamped.
-func (v Version) Time() time.Time { return time.UnixMicro(int64(v)).UTC() }
+func (v Version) Time() time.Time { return time.UnixMicro(int64(v % perEra)).UTC() }

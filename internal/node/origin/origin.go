@@ -164,6 +164,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		CheckpointBytes: checkpointBytes,
 		LongestRest:     3 * o.watcher.Current().Staleness.Target, // as on relays and hosts
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
+		OverrideEntry:   func() []byte { return ledger.OverrideEntry(time.Now()) },
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})
 }

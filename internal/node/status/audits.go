@@ -23,7 +23,7 @@ func (l auditLog) observe(now time.Duration, copies []replica.CopyStatus) *repor
 		if held.Audits != l[held.Partition].count {
 			l[held.Partition] = lastAudit{held.Audits, now}
 		}
-		one := &report.Audits{Age: unknownAge, RowsMended: uint64(held.Mended), RowsLost: uint64(held.Lost)}
+		one := &report.Audits{Age: unknownAge, RowsMended: uint64(held.Mended)}
 		if held.Audits > 0 {
 			one.Age = inAgeUnits(now - l[held.Partition].seen)
 		}
@@ -35,7 +35,6 @@ func (l auditLog) observe(now time.Duration, copies []replica.CopyStatus) *repor
 // addAudits adds a summary that was made some time ago.
 func addAudits(sum, more *report.Audits, ago time.Duration) {
 	sum.RowsMended += more.GetRowsMended()
-	sum.RowsLost += more.GetRowsLost()
 	if more == nil || more.Age < 0 || sum.Age < 0 {
 		sum.Age = unknownAge
 	} else {

@@ -132,7 +132,6 @@ func auditOutcome(cluster *config.Config, before, after map[string]*report.Relay
 				Complete:        auditedWithin(relay.GetAudits(), span) && auditedWithin(hosts.GetAudits(), span),
 				RelayRowsMended: mended(old.GetAudits(), relay.GetAudits()),
 				HostRowsMended:  mended(old.GetHosts().GetAudits(), hosts.GetAudits()),
-				RowsLost:        relay.GetAudits().GetRowsLost() + hosts.GetAudits().GetRowsLost(),
 			}
 			response.Audits = append(response.Audits, audit)
 			done = done && (audit.Complete || relay == nil)

@@ -51,6 +51,9 @@ type reign struct {
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
 	compareAt  time.Duration
 	auditAfter uint64
+	// overrides are the entries that recordOverrides has proposed, the last of them at index lastOverride.
+	overrides    [][]byte
+	lastOverride uint64
 }
 
 func (m *member) resetElection(now time.Duration) {

@@ -36,6 +36,9 @@ type group struct {
 	waitingSince time.Duration
 	warned       bool
 
+	// override is an entry that has yet to get into the log, or nil; see override.go.
+	override []byte
+
 	// saving says that the checkpoint file is being replaced.
 	saving  bool
 	polling bool

@@ -65,6 +65,14 @@ func (h *history) leased(p *process, until time.Duration) {
 
 // first sees an entry the first time that any member applies it.
 func (h *history) first(entry []byte, version uint64, err error) {
+	if entry[0] == ledger.OverrideEntry(time.Time{})[0] {
+		h.counts["overrides recorded"]++
+		for key, r := range h.rows {
+			if !r.Deleted() {
+				h.rows[key] = row.Row{Key: key, Version: row.Version(version), Value: r.Value}
+			}
+		}
+	}
 	r := h.requests[string(entry)]
 	if r == nil || err != nil {
 		return

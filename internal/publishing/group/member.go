@@ -163,6 +163,7 @@ func (m *member) tick(now time.Duration) {
 	}
 	if m.reign != nil {
 		m.lead(now)
+		m.recordOverrides(now)
 	} else {
 		m.follow(now)
 	}

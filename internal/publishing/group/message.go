@@ -55,6 +55,9 @@ type answer struct {
 	CopiedFrom string
 	// OutvotedIn is the last round that found the node's rows wrong.
 	OutvotedIn uint64
+	// Override is an entry for the leader to propose, and Recorded lists those that a leader has committed.
+	Override []byte   `json:",omitempty"`
+	Recorded [][]byte `json:",omitempty"`
 }
 
 const (

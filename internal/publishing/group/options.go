@@ -11,6 +11,7 @@
 //   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
 //     until others have told it what it may have forgotten.
 //   - seats.go: a member that has lost entries gives its seat to a new id.
+//   - override.go: an operator's word to go on without some members is recorded in the log.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
@@ -69,6 +70,8 @@ type Options struct {
 	CacheBytes int64
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
 	AuditEvery time.Duration
+	// OverrideEntry returns an entry that tells a machine of an override. Each must differ from the last.
+	OverrideEntry func() []byte
 }
 
 // World is everything that takes time. Send and Go never block.

@@ -68,6 +68,7 @@ func (m *machine) start() {
 	options := group.Options{
 		Name: m.name, Nodes: m.names, MayFound: true, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
+		OverrideEntry: func() []byte { return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1]))) },
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)

@@ -88,13 +88,14 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 }
 
 func (g *group) standing(now time.Duration) *answer {
-	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn}
+	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		if !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
 			a.Warm, a.Reach = g.condition.Warm, g.condition.Reach
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
+		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
 		}
@@ -111,6 +112,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	}
 	g.answers[from] = heard{a, now}
 	g.learn(a.Roster)
+	g.forgetOverride(a.Recorded)
 	if g.member != nil {
 		g.member.judge(now)
 	}

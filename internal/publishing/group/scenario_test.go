@@ -147,6 +147,10 @@ func TestTwoRestartedMembersWaitForTheThirdOrAnOverride(t *testing.T) {
 		if w.run(3 * time.Second); w.histories[0].version == before {
 			w.violate("the override did nothing: %s", w.excuses(0))
 		}
+		// Each of the two may have had one to record, and neither asks again.
+		if recorded := w.counts["overrides recorded"]; recorded < 1 || recorded > 2 {
+			w.violate("%d overrides are in the log", recorded)
+		}
 		w.machines[0].bringUp()
 	})
 }

@@ -161,12 +161,13 @@ func (n *Node) Override(now time.Duration, group int) (outcome string) {
 			return ""
 		}
 		m.admit(s.term, s.floor)
+		n.RecordOverride(group)
 		outcome = fmt.Sprintf("goes on without word from %s", list(s.missing))
 	case len(s.present) > 1 || m.handed.Index == 0 || !m.bestSurvivor():
 		return ""
 	default:
 		m.goAlone(s.term)
-		outcome = fmt.Sprintf("goes on from its own log, which ends at entry %d; the other seats start empty", m.last.Index-1)
+		outcome = fmt.Sprintf("goes on from its own log, which ends at entry %d; the other seats start empty", m.last.Index-2)
 	}
 	g.log.Warn("overridden by an operator", "outcome", outcome)
 	return outcome
@@ -200,8 +201,9 @@ func (m *member) goAlone(term uint64) {
 	m.node.fail(err)
 	m.admitted, m.floor = true, position{}
 	m.raiseTerm(max(term, m.hard.Term) + 1)
-	m.hard.Commit = m.last.Index + 1
-	m.restart(&wal.Write{Entries: []*raftpb.Entry{{
-		Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryConfChange.Enum(), Data: data,
-	}}})
+	m.hard.Commit = m.last.Index + 2
+	m.restart(&wal.Write{Entries: []*raftpb.Entry{
+		{Term: new(m.hard.Term), Index: new(m.hard.Commit - 1), Type: raftpb.EntryConfChange.Enum(), Data: data},
+		{Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryNormal.Enum(), Data: m.node.options.OverrideEntry()},
+	}})
 }

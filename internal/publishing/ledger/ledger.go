@@ -121,6 +121,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return l.dropTable(now, body)
 	case kindCatalog:
 		return 0, l.applyCatalog(body)
+	case kindOverride:
+		return l.override(body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
