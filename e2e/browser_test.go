@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -185,6 +186,12 @@ func largest(context.Context) (*freshetv1.StatusResponse, error) {
 		}
 		status.Regions = append(status.Regions, region)
 	}
+	for i := range 200 {
+		status.Tables = append(status.Tables, &freshetv1.TableStatus{
+			Name: fmt.Sprint(strings.Repeat("long", 10), i), Precision: "auto", Step: proto.Float64(0x1p-7), FinerShare: float64(i%2) / 4,
+			RoundingError: proto.Float64(509e-6), HeldAtLimit: i%2 == 0,
+		})
+	}
 	return status, nil
 }
 
@@ -196,6 +203,7 @@ func TestBrowserShowsThousandsOfHostsOnAnyScreen(t *testing.T) {
 	go page.New(largest).Serve(t.Context(), listener)
 	b := openTab(t, "http://"+listener.Addr().String())
 	b.see(`[data-region="region-7"]`, `(?s)14 min.*1,996 of 2,000 ready.*1 too stale to answer.*<img id=injected>.*90% of 10 Gbps`)
+	b.see("#tables", `(?s)long0\s+auto\s+2\^-7.*at its limit.*509e-6.*2\^-8 for 25% of rows`)
 	for _, width := range []int64{360, 1440} {
 		b.do(chromedp.EmulateViewport(width, 900))
 		b.check("nothing sticks out sideways", `[document.documentElement, ...document.querySelectorAll(".card")].every(e => e.scrollWidth <= e.clientWidth)`)

@@ -182,7 +182,9 @@ type StatusResponse struct {
 	// Both directions of every link.
 	Links []*LinkStatus `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
 	// What is wrong, the gravest first. Empty when all is well.
-	Warnings      []*Warning `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []*Warning `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// In the order of the configuration.
+	Tables        []*TableStatus `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,116 @@ func (x *StatusResponse) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *StatusResponse) GetTables() []*TableStatus {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// TableStatus says how a table is rounded, and what that costs.
+type TableStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As the configuration has it: "exact", "auto", or a step such as "2^-10".
+	Precision string `protobuf:"bytes,2,opt,name=precision,proto3" json:"precision,omitempty"`
+	// The step that publishers round to now, or zero if they do not round. It is absent
+	// while no member of group 0 answers.
+	Step *float64 `protobuf:"fixed64,3,opt,name=step,proto3,oneof" json:"step,omitempty"`
+	// The share of rows that get half of that step.
+	FinerShare float64 `protobuf:"fixed64,4,opt,name=finer_share,json=finerShare,proto3" json:"finer_share,omitempty"`
+	// The mean square that rounding has added to a stored row, over the table's mean square.
+	// A row counts on the grid that it was last published on. The format's own rounding is
+	// left out. It is estimated from a sample, and absent if a rounded table gave none.
+	RoundingError *float64 `protobuf:"fixed64,5,opt,name=rounding_error,json=roundingError,proto3,oneof" json:"rounding_error,omitempty"`
+	// The same over the rows that regions look up, each as often as it is looked up: this is
+	// rounding's part of the lab's total_error. It is absent until lookups have been reported.
+	LookupRoundingError *float64 `protobuf:"fixed64,6,opt,name=lookup_rounding_error,json=lookupRoundingError,proto3,oneof" json:"lookup_rounding_error,omitempty"`
+	// Whether auto is at the coarsest step allowed and still cannot send every write, so that rows wait.
+	HeldAtLimit   bool `protobuf:"varint,7,opt,name=held_at_limit,json=heldAtLimit,proto3" json:"held_at_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableStatus) Reset() {
+	*x = TableStatus{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableStatus) ProtoMessage() {}
+
+func (x *TableStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
+func (*TableStatus) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TableStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableStatus) GetPrecision() string {
+	if x != nil {
+		return x.Precision
+	}
+	return ""
+}
+
+func (x *TableStatus) GetStep() float64 {
+	if x != nil && x.Step != nil {
+		return *x.Step
+	}
+	return 0
+}
+
+func (x *TableStatus) GetFinerShare() float64 {
+	if x != nil {
+		return x.FinerShare
+	}
+	return 0
+}
+
+func (x *TableStatus) GetRoundingError() float64 {
+	if x != nil && x.RoundingError != nil {
+		return *x.RoundingError
+	}
+	return 0
+}
+
+func (x *TableStatus) GetLookupRoundingError() float64 {
+	if x != nil && x.LookupRoundingError != nil {
+		return *x.LookupRoundingError
+	}
+	return 0
+}
+
+func (x *TableStatus) GetHeldAtLimit() bool {
+	if x != nil {
+		return x.HeldAtLimit
+	}
+	return false
+}
+
 type OriginStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -293,7 +405,7 @@ type OriginStatus struct {
 
 func (x *OriginStatus) Reset() {
 	*x = OriginStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +417,7 @@ func (x *OriginStatus) String() string {
 func (*OriginStatus) ProtoMessage() {}
 
 func (x *OriginStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +430,7 @@ func (x *OriginStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginStatus.ProtoReflect.Descriptor instead.
 func (*OriginStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OriginStatus) GetName() string {
@@ -365,7 +477,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +489,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +502,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -448,7 +560,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +572,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +585,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -565,7 +677,7 @@ type UnreadyHosts struct {
 
 func (x *UnreadyHosts) Reset() {
 	*x = UnreadyHosts{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +689,7 @@ func (x *UnreadyHosts) String() string {
 func (*UnreadyHosts) ProtoMessage() {}
 
 func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +702,7 @@ func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadyHosts.ProtoReflect.Descriptor instead.
 func (*UnreadyHosts) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnreadyHosts) GetCause() UnreadyCause {
@@ -626,7 +738,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +750,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +763,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Silence) GetDuration() *durationpb.Duration {
@@ -680,7 +792,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +804,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +817,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -738,7 +850,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +862,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +875,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -809,7 +921,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +933,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +946,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Warning) GetCode() string {
@@ -873,7 +985,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +997,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1010,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 type VerifyResponse struct {
@@ -913,7 +1025,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1037,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1050,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyResponse) GetAudits() []*Audit {
@@ -969,7 +1081,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1093,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1106,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Divergence) GetNode() string {
@@ -1036,7 +1148,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1160,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1173,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Audit) GetRelay() string {
@@ -1112,7 +1224,7 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xa5\x03\n" +
+	"\rStatusRequest\"\xd6\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1123,7 +1235,20 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x17.freshet.v1.GroupStatusR\x06groups\x122\n" +
 	"\aregions\x18\x06 \x03(\v2\x18.freshet.v1.RegionStatusR\aregions\x12,\n" +
 	"\x05links\x18\a \x03(\v2\x16.freshet.v1.LinkStatusR\x05links\x12/\n" +
-	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\"n\n" +
+	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\x12/\n" +
+	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\"\xb8\x02\n" +
+	"\vTableStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
+	"\x04step\x18\x03 \x01(\x01H\x00R\x04step\x88\x01\x01\x12\x1f\n" +
+	"\vfiner_share\x18\x04 \x01(\x01R\n" +
+	"finerShare\x12*\n" +
+	"\x0erounding_error\x18\x05 \x01(\x01H\x01R\rroundingError\x88\x01\x01\x127\n" +
+	"\x15lookup_rounding_error\x18\x06 \x01(\x01H\x02R\x13lookupRoundingError\x88\x01\x01\x12\"\n" +
+	"\rheld_at_limit\x18\a \x01(\bR\vheldAtLimitB\a\n" +
+	"\x05_stepB\x11\n" +
+	"\x0f_rounding_errorB\x18\n" +
+	"\x16_lookup_rounding_error\"n\n" +
 	"\fOriginStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x0e\n" +
@@ -1213,54 +1338,56 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_freshet_v1_operator_proto_goTypes = []any{
 	(UnreadyCause)(0),           // 0: freshet.v1.UnreadyCause
 	(Severity)(0),               // 1: freshet.v1.Severity
 	(*StatusRequest)(nil),       // 2: freshet.v1.StatusRequest
 	(*StatusResponse)(nil),      // 3: freshet.v1.StatusResponse
-	(*OriginStatus)(nil),        // 4: freshet.v1.OriginStatus
-	(*GroupStatus)(nil),         // 5: freshet.v1.GroupStatus
-	(*RegionStatus)(nil),        // 6: freshet.v1.RegionStatus
-	(*UnreadyHosts)(nil),        // 7: freshet.v1.UnreadyHosts
-	(*Silence)(nil),             // 8: freshet.v1.Silence
-	(*CatchUp)(nil),             // 9: freshet.v1.CatchUp
-	(*LinkStatus)(nil),          // 10: freshet.v1.LinkStatus
-	(*Warning)(nil),             // 11: freshet.v1.Warning
-	(*VerifyRequest)(nil),       // 12: freshet.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 13: freshet.v1.VerifyResponse
-	(*Divergence)(nil),          // 14: freshet.v1.Divergence
-	(*Audit)(nil),               // 15: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*TableStatus)(nil),         // 4: freshet.v1.TableStatus
+	(*OriginStatus)(nil),        // 5: freshet.v1.OriginStatus
+	(*GroupStatus)(nil),         // 6: freshet.v1.GroupStatus
+	(*RegionStatus)(nil),        // 7: freshet.v1.RegionStatus
+	(*UnreadyHosts)(nil),        // 8: freshet.v1.UnreadyHosts
+	(*Silence)(nil),             // 9: freshet.v1.Silence
+	(*CatchUp)(nil),             // 10: freshet.v1.CatchUp
+	(*LinkStatus)(nil),          // 11: freshet.v1.LinkStatus
+	(*Warning)(nil),             // 12: freshet.v1.Warning
+	(*VerifyRequest)(nil),       // 13: freshet.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 14: freshet.v1.VerifyResponse
+	(*Divergence)(nil),          // 15: freshet.v1.Divergence
+	(*Audit)(nil),               // 16: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	16, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	16, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
-	4,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
-	5,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
-	6,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
-	10, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	11, // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	16, // 7: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	9,  // 8: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	7,  // 9: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	8,  // 10: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 11: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	16, // 12: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	16, // 13: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	16, // 14: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 15: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	15, // 16: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	14, // 17: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 18: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	12, // 19: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 20: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	13, // 21: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	17, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	5,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
+	6,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
+	7,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
+	11, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
+	12, // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	4,  // 7: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
+	17, // 8: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	10, // 9: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	8,  // 10: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	9,  // 11: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 12: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 13: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	17, // 14: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	17, // 15: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 16: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	16, // 17: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	15, // 18: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 19: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	13, // 20: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 21: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	14, // 22: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1268,13 +1395,14 @@ func file_freshet_v1_operator_proto_init() {
 	if File_freshet_v1_operator_proto != nil {
 		return
 	}
+	file_freshet_v1_operator_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,7 @@ import (
 type lookups struct {
 	sampler                *tally.Sampler // a host's; has its own lock
 	tally                  *tally.Tally   // a relay's
+	recent                 tally.Recent   // an origin node's
 	nextReport, nextRecall time.Duration  // Tick's own
 }
 
@@ -45,6 +46,9 @@ func (c *Copy) countLookups(now time.Duration, out *outbound, report *wire.Reads
 	if report.Span != 0 {
 		out.sender.HandleHistory(now, report)
 		return
+	}
+	if c.options.Self.Role == Origin && c.partition.Rows.Existing(table) != nil {
+		c.recent.Add(report)
 	}
 	var firsts []row.Key
 	for keys := range tally.Counts(report) {

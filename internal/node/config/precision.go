@@ -32,7 +32,7 @@ func (p Precision) String() string {
 	case p.Exact():
 		return "exact"
 	default:
-		return formatStep(p.Step)
+		return FormatStep(p.Step)
 	}
 }
 
@@ -75,7 +75,7 @@ func parseStep(text string, format row.Format) (float64, error) {
 	case !isNumber || !(step > 0) || math.IsInf(step, 0):
 		return 0, fmt.Errorf("%q is not a step: use a finite number above zero, such as 0.001 or 2^-10 (for no rounding, use precision: exact)", text)
 	case step < finest || step >= 2*coarsest:
-		return 0, fmt.Errorf("%q is beyond what %s can hold: use a step from %s to %s", text, format, formatStep(finest), formatStep(coarsest))
+		return 0, fmt.Errorf("%q is beyond what %s can hold: use a step from %s to %s", text, format, FormatStep(finest), FormatStep(coarsest))
 	}
 	return grid.PowerOfTwoAtMost(step), nil
 }
@@ -90,7 +90,8 @@ func parseNumberOrPower(text string) (number float64, ok bool) {
 	return number, err == nil
 }
 
-func formatStep(step float64) string { return fmt.Sprintf("2^%d", math.Ilogb(step)) }
+// FormatStep writes a power of two as the configuration would have it.
+func FormatStep(step float64) string { return fmt.Sprintf("2^%d", math.Ilogb(step)) }
 
 func parseWaitingWeight(text string) (float64, error) {
 	weight, err := parseWeight(text)

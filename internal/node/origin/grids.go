@@ -2,9 +2,12 @@ package origin
 
 import (
 	"slices"
+	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
@@ -42,4 +45,27 @@ func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
 		return entry
 	}
 	return ledger.WithFlags(entry, flags)
+}
+
+// fixedSteps remembers the coarsest step that the configuration has given each table. It is safe for concurrent use.
+type fixedSteps struct {
+	mu    sync.Mutex
+	steps map[row.Table]float64
+}
+
+func (f *fixedSteps) add(tables []config.Table) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.steps == nil {
+		f.steps = map[row.Table]float64{}
+	}
+	for _, table := range tables {
+		f.steps[table.ID()] = max(f.steps[table.ID()], table.Precision.Step)
+	}
+}
+
+func (f *fixedSteps) coarsest(table row.Table) float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.steps[table]
 }

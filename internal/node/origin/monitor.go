@@ -20,10 +20,12 @@ import (
 func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
 	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
 	node := status.Node{Self: o.self, Replica: o.replica, Exchange: o.exchange, Trouble: trouble}
+	tables := newTableReporter(o)
 	monitor := status.NewOrigin(node,
-		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Tables: tables.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
+	listener.Metrics.MustRegister(status.TableCollector{Tables: tables.report})
 	return monitor
 }
 

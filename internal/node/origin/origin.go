@@ -234,6 +234,7 @@ func (o *origin) apply(cluster *config.Config) {
 	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
 	o.replica.SetSenders(cluster.Senders())
 	o.replica.SetWeights(cluster.Weights())
+	o.steering.fixedSteps.add(cluster.Tables)
 	o.steering.sampler.SetEnabled(slices.ContainsFunc(cluster.Tables, isSteered))
 	var names []string
 	addresses := map[string]string{}

@@ -23,8 +23,10 @@ import (
 type steering struct {
 	origin  *origin
 	sampler *precision.Sampler
-	// roundings is replaced at the end of each period.
-	roundings atomic.Pointer[[]tableRounding]
+	// fixedSteps outlasts edits of the configuration, so that a step reaches the log however briefly it was set.
+	fixedSteps fixedSteps
+	// heldAtLimit lists the tables that this node's last decision would have rounded more coarsely if it could.
+	heldAtLimit atomic.Pointer[[]row.Table]
 
 	// The rest belongs to run.
 	controller *precision.Controller
@@ -34,26 +36,11 @@ type steering struct {
 	capacityOf *config.Config
 }
 
-// tableRounding is how a table is rounded, as one node sees it.
-type tableRounding struct {
-	Table config.Table
-	// Grid is the one in force. Only the leader of group 0 is sure to know the latest.
-	Grid grid.Grid
-	// RMS is the root mean square of the stored weights, or zero if the node holds none.
-	RMS float64
-	// Error is the mean square that rounding has added to the stored weights, as a share
-	// of their own. It counts rows that still lie on an older grid.
-	Error float64
-}
-
 func newSteering(o *origin) *steering {
 	s := &steering{origin: o, sampler: precision.NewSampler(rand.Uint64()), surveys: map[row.Table]*precision.Survey{}}
-	s.roundings.Store(new([]tableRounding))
+	s.heldAtLimit.Store(new([]row.Table))
 	return s
 }
-
-// tableRoundings describes every table, in the order of the configuration, as of the last period.
-func (s *steering) tableRoundings() []tableRounding { return *s.roundings.Load() }
 
 // isSteered reports whether the controller chooses a table's grid.
 func isSteered(table config.Table) bool { return table.Precision.Auto && !table.ID().Dense() }
@@ -71,6 +58,7 @@ func (s *steering) record(table config.Table) precision.Record {
 	if i := slices.IndexFunc(records, func(r precision.Record) bool { return r.Table == record.Table }); i >= 0 {
 		record = records[i]
 	}
+	record.Coarsest = max(record.Coarsest, s.fixedSteps.coarsest(record.Table))
 	switch {
 	case !isSteered(table):
 		return record.With(grid.Grid{Step: table.Precision.Step})
@@ -96,17 +84,14 @@ func (s *steering) run(ctx context.Context) {
 
 // survey looks at some stored rows of each table, and describes the tables to the controller.
 func (s *steering) survey(cluster *config.Config) (tables []precision.Table) {
-	var roundings []tableRounding
 	for _, table := range cluster.Tables {
 		if s.surveys[table.ID()] == nil {
 			s.surveys[table.ID()] = &precision.Survey{}
 		}
 		survey, record := s.surveys[table.ID()], s.record(table)
 		s.addRandomRows(survey, table.ID())
-		roundings = append(roundings, tableRounding{Table: table, Grid: record.Grid, RMS: survey.RMS(), Error: survey.RoundingError(record.Coarsest)})
 		tables = append(tables, precision.Table{Record: record, Auto: isSteered(table), MaxStep: table.MaxStep, Weight: table.Weight, RMS: survey.RMS()})
 	}
-	s.roundings.Store(&roundings)
 	return tables
 }
 
@@ -139,8 +124,8 @@ func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
 // decide does nothing unless this node leads group 0. A decision that is lost with the leadership is made again by the next leader.
 func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []precision.Table) {
 	o := s.origin
-	isRounded := func(table config.Table) bool { return !table.Precision.Exact() }
-	if len(o.ledgers[0].Grids()) == 0 && !slices.ContainsFunc(cluster.Tables, isRounded) {
+	isRounded := func(table precision.Table) bool { return table.Auto || table.Coarsest > 0 }
+	if len(o.ledgers[0].Grids()) == 0 && !slices.ContainsFunc(tables, isRounded) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.controller.PeriodLength())
@@ -153,6 +138,8 @@ func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []
 		tables[i].Record = s.record(table)
 	}
 	decision := s.controller.Decide(s.settings(cluster), tables)
+	held := decision.HeldAtLimit(tables)
+	s.heldAtLimit.Store(&held)
 	// The records of tables that this node's file lacks are kept.
 	records := slices.DeleteFunc(slices.Clone(o.ledgers[0].Grids()), func(record precision.Record) bool {
 		return slices.ContainsFunc(tables, func(table precision.Table) bool { return table.Table == record.Table })

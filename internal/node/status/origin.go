@@ -37,6 +37,8 @@ type OriginOptions struct {
 	Config func() *config.Config
 	// Groups describes the node's part in each of its Raft groups.
 	Groups func() []*report.Group
+	// Tables describes how the node's tables are rounded.
+	Tables func() []*report.Table
 	// Enrolment describes the node's cluster id.
 	Enrolment func() *report.Enrolment
 	// Audit compares the members of the groups that the node leads, and then what they feed.
@@ -68,6 +70,7 @@ func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportR
 	now := clock.Now()
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
 	response.Enrolment = o.options.Enrolment()
+	response.Tables, response.WaitingWeight = o.options.Tables(), o.options.Config().Feeds.WaitingWeight
 	o.relays.hear(now, o.node.Replica.Status(now).Peers)
 	response.Relays, response.SilentRelays = o.relays.reports(now)
 	return response, nil

@@ -28,6 +28,7 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 	printTable(w, "LINK\tBUDGET\tIN USE", s.Links, func(l *freshetv1.LinkStatus) string {
 		return fmt.Sprintf("%s -> %s\t%s\t%.0f%%", l.From, l.To, config.Rate(l.BudgetBitsPerSecond), 100*l.UsedBitsPerSecond/l.BudgetBitsPerSecond)
 	})
+	PrintTables(w, s.Tables)
 	printTable(w, "ORIGIN NODE\tADDRESS\tSTATE\tLEADS GROUPS", s.Origins, func(o *freshetv1.OriginStatus) string {
 		state := "down"
 		if len(o.CutOffFrom) > 0 {

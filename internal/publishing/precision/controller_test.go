@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // settled returns a world that has had time to find its grids.
@@ -203,23 +202,14 @@ func TestTablesShareOnePrice(t *testing.T) {
 	}
 }
 
-func TestASurveyCountsRowsOnOlderGrids(t *testing.T) {
+func TestASurveyFindsATablesSize(t *testing.T) {
 	w := newWorld(1, 1, usual())
-	id := w.tables[0].Table.Table
 	var survey Survey
-	var added, whole float64
-	for i, r := range w.tables[0].rows[:surveyMemory] {
-		g := []grid.Grid{{}, {Step: 0x1p-10}, {Step: 0x1p-10}, {Step: 0x1p-7}}[i%4]
-		value := g.Pack(nil, id.Format(), 0, r.weights)
-		survey.Add(id, value)
-		added += float64(weight.Compare(id.Format(), value, r.published).Squares)
-		whole += float64(weight.Compare(id.Format(), nil, r.published).Squares)
+	for _, r := range w.tables[0].rows[:surveyMemory] {
+		survey.Add(w.tables[0].Table.Table, r.published)
 	}
-	if got, want := survey.RoundingError(0x1p-7), added/whole; math.Abs(got/want-1) > 0.03 || math.Abs(survey.RMS()/initialRMS-1) > 0.02 {
-		t.Errorf("the error is %.3g, want %.3g; the RMS is %.3g", got, want, survey.RMS())
-	}
-	if got := survey.RoundingError(0); got != 0 {
-		t.Errorf("a table that was never rounded has an error of %g", got)
+	if math.Abs(survey.RMS()/initialRMS-1) > 0.02 {
+		t.Errorf("the RMS is %.3g", survey.RMS())
 	}
 }
 

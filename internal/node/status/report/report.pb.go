@@ -274,7 +274,11 @@ type ReportResponse struct {
 	// For how many tenths of a second the node has been listening.
 	Uptime int32 `protobuf:"zigzag32,5,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// Absent if the node's release has no cluster ids.
-	Enrolment     *Enrolment `protobuf:"bytes,40,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	Enrolment *Enrolment `protobuf:"bytes,40,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	// The tables in the node's file.
+	Tables []*Table `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The file's feeds.waiting_weight.
+	WaitingWeight float64 `protobuf:"fixed64,61,opt,name=waiting_weight,json=waitingWeight,proto3" json:"waiting_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +355,239 @@ func (x *ReportResponse) GetEnrolment() *Enrolment {
 	return nil
 }
 
+func (x *ReportResponse) GetTables() []*Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetWaitingWeight() float64 {
+	if x != nil {
+		return x.WaitingWeight
+	}
+	return 0
+}
+
+// Table is how one origin node takes a table to be rounded.
+type Table struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in the node's file.
+	Precision string  `protobuf:"bytes,2,opt,name=precision,proto3" json:"precision,omitempty"`
+	MaxStep   float64 `protobuf:"fixed64,3,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
+	// Only the members of group 0 report this, since its log has the grids.
+	Rounding      *Rounding `protobuf:"bytes,4,opt,name=rounding,proto3" json:"rounding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Table) Reset() {
+	*x = Table{}
+	mi := &file_report_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Table) ProtoMessage() {}
+
+func (x *Table) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Table.ProtoReflect.Descriptor instead.
+func (*Table) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Table) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Table) GetPrecision() string {
+	if x != nil {
+		return x.Precision
+	}
+	return ""
+}
+
+func (x *Table) GetMaxStep() float64 {
+	if x != nil {
+		return x.MaxStep
+	}
+	return 0
+}
+
+func (x *Table) GetRounding() *Rounding {
+	if x != nil {
+		return x.Rounding
+	}
+	return nil
+}
+
+type Rounding struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Step       float64                `protobuf:"fixed64,1,opt,name=step,proto3" json:"step,omitempty"`
+	FinerShare float64                `protobuf:"fixed64,2,opt,name=finer_share,json=finerShare,proto3" json:"finer_share,omitempty"`
+	// Only the leader of group 0 knows this.
+	HeldAtLimit bool `protobuf:"varint,3,opt,name=held_at_limit,json=heldAtLimit,proto3" json:"held_at_limit,omitempty"`
+	// If the table has never been rounded, no rows are sampled.
+	EverRounded bool `protobuf:"varint,4,opt,name=ever_rounded,json=everRounded,proto3" json:"ever_rounded,omitempty"`
+	// Rows drawn from those stored, and from those that were lately looked up.
+	Stored        *ErrorSums `protobuf:"bytes,5,opt,name=stored,proto3" json:"stored,omitempty"`
+	LookedUp      *ErrorSums `protobuf:"bytes,6,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rounding) Reset() {
+	*x = Rounding{}
+	mi := &file_report_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rounding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rounding) ProtoMessage() {}
+
+func (x *Rounding) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
+func (*Rounding) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rounding) GetStep() float64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Rounding) GetFinerShare() float64 {
+	if x != nil {
+		return x.FinerShare
+	}
+	return 0
+}
+
+func (x *Rounding) GetHeldAtLimit() bool {
+	if x != nil {
+		return x.HeldAtLimit
+	}
+	return false
+}
+
+func (x *Rounding) GetEverRounded() bool {
+	if x != nil {
+		return x.EverRounded
+	}
+	return false
+}
+
+func (x *Rounding) GetStored() *ErrorSums {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Rounding) GetLookedUp() *ErrorSums {
+	if x != nil {
+		return x.LookedUp
+	}
+	return nil
+}
+
+// ErrorSums is a precision.ErrorSums.
+type ErrorSums struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         float64                `protobuf:"fixed64,1,opt,name=count,proto3" json:"count,omitempty"`
+	Added         float64                `protobuf:"fixed64,2,opt,name=added,proto3" json:"added,omitempty"`
+	Squares       float64                `protobuf:"fixed64,3,opt,name=squares,proto3" json:"squares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErrorSums) Reset() {
+	*x = ErrorSums{}
+	mi := &file_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErrorSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErrorSums) ProtoMessage() {}
+
+func (x *ErrorSums) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
+func (*ErrorSums) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ErrorSums) GetCount() float64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ErrorSums) GetAdded() float64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *ErrorSums) GetSquares() float64 {
+	if x != nil {
+		return x.Squares
+	}
+	return 0
+}
+
 // Enrolment is where an origin node stands with the cluster's id.
 type Enrolment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,7 +603,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +615,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +628,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{6}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -425,7 +662,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +674,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +687,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -489,7 +726,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +738,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +751,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -588,7 +825,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +837,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +850,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sender) GetName() string {
@@ -668,7 +905,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +917,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +930,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Link) GetTo() string {
@@ -785,7 +1022,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1034,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1047,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -899,7 +1136,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1148,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1161,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -975,7 +1212,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1224,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1237,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -1030,7 +1267,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1279,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1292,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -1097,7 +1334,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1346,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1359,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1192,14 +1429,33 @@ const file_report_proto_rawDesc = "" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"\x0f\n" +
-	"\rReportRequest\"\xba\x02\n" +
+	"\rReportRequest\"\x93\x03\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
 	"\x06relays\x18\x03 \x03(\v2\x18.freshet.report.v1.RelayR\x06relays\x12=\n" +
 	"\rsilent_relays\x18\x04 \x03(\v2\x18.freshet.report.v1.RelayR\fsilentRelays\x12\x16\n" +
 	"\x06uptime\x18\x05 \x01(\x11R\x06uptime\x12:\n" +
-	"\tenrolment\x18( \x01(\v2\x1c.freshet.report.v1.EnrolmentR\tenrolment\"\x8e\x01\n" +
+	"\tenrolment\x18( \x01(\v2\x1c.freshet.report.v1.EnrolmentR\tenrolment\x120\n" +
+	"\x06tables\x18< \x03(\v2\x18.freshet.report.v1.TableR\x06tables\x12%\n" +
+	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\"\x8d\x01\n" +
+	"\x05Table\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
+	"\bmax_step\x18\x03 \x01(\x01R\amaxStep\x127\n" +
+	"\brounding\x18\x04 \x01(\v2\x1b.freshet.report.v1.RoundingR\brounding\"\xf7\x01\n" +
+	"\bRounding\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
+	"\vfiner_share\x18\x02 \x01(\x01R\n" +
+	"finerShare\x12\"\n" +
+	"\rheld_at_limit\x18\x03 \x01(\bR\vheldAtLimit\x12!\n" +
+	"\fever_rounded\x18\x04 \x01(\bR\veverRounded\x124\n" +
+	"\x06stored\x18\x05 \x01(\v2\x1c.freshet.report.v1.ErrorSumsR\x06stored\x129\n" +
+	"\tlooked_up\x18\x06 \x01(\v2\x1c.freshet.report.v1.ErrorSumsR\blookedUp\"Q\n" +
+	"\tErrorSums\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x01R\x05count\x12\x14\n" +
+	"\x05added\x18\x02 \x01(\x01R\x05added\x12\x18\n" +
+	"\asquares\x18\x03 \x01(\x01R\asquares\"\x8e\x01\n" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -1292,7 +1548,7 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_report_proto_goTypes = []any{
 	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
 	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
@@ -1300,48 +1556,55 @@ var file_report_proto_goTypes = []any{
 	(*AuditResponse)(nil),   // 3: freshet.report.v1.AuditResponse
 	(*ReportRequest)(nil),   // 4: freshet.report.v1.ReportRequest
 	(*ReportResponse)(nil),  // 5: freshet.report.v1.ReportResponse
-	(*Enrolment)(nil),       // 6: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),    // 7: freshet.report.v1.RefusedRelay
-	(*Group)(nil),           // 8: freshet.report.v1.Group
-	(*Sender)(nil),          // 9: freshet.report.v1.Sender
-	(*Link)(nil),            // 10: freshet.report.v1.Link
-	(*Relay)(nil),           // 11: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 12: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 13: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 14: freshet.report.v1.Trouble
-	(*Host)(nil),            // 15: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 16: freshet.v1.UnreadyCause
+	(*Table)(nil),           // 6: freshet.report.v1.Table
+	(*Rounding)(nil),        // 7: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),       // 8: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),       // 9: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),    // 10: freshet.report.v1.RefusedRelay
+	(*Group)(nil),           // 11: freshet.report.v1.Group
+	(*Sender)(nil),          // 12: freshet.report.v1.Sender
+	(*Link)(nil),            // 13: freshet.report.v1.Link
+	(*Relay)(nil),           // 14: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 15: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 16: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 17: freshet.report.v1.Trouble
+	(*Host)(nil),            // 18: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 19: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	9,  // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	8,  // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	11, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	11, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	6,  // 4: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
-	7,  // 5: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	10, // 6: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	9,  // 7: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	13, // 8: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	12, // 9: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	14, // 10: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	14, // 11: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	14, // 12: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	14, // 13: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	13, // 14: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	16, // 15: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	13, // 16: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	16, // 17: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	4,  // 18: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	2,  // 19: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	0,  // 20: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	5,  // 21: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	3,  // 22: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	1,  // 23: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	11, // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	14, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	14, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	9,  // 4: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	6,  // 5: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
+	7,  // 6: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	8,  // 7: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	8,  // 8: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	10, // 9: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	13, // 10: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	12, // 11: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	16, // 12: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	15, // 13: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	17, // 14: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	17, // 15: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	17, // 16: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	17, // 17: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	16, // 18: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	19, // 19: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	16, // 20: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	19, // 21: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	4,  // 22: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	2,  // 23: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	0,  // 24: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	5,  // 25: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	3,  // 26: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	1,  // 27: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -1355,7 +1618,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,6 +1,7 @@
 // Polls view.json, and draws it. Whatever is not current is greyed, under a notice that says why.
 
 import { regionCard } from "./region.js";
+import { tablesCard } from "./tables.js";
 import { duration, html, plural, show } from "./write.js";
 
 const pollEvery = 1000, patience = 4000;
@@ -54,6 +55,8 @@ function draw({ status }) {
     html("li", { class: isCritical(warning) ? "critical" : "warning", "data-code": warning.code },
       html("b", {}, warning.subject), html("span", {}, warning.text))));
   show(part("regions"), status.regions.map((region) => regionCard(region, view)));
+  part("tables").hidden = status.tables.length === 0;
+  show(part("tables"), [tablesCard(status.tables)]);
   show(part("origin"), [originCard(status)]);
 }
 
