@@ -11,8 +11,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/tool/plan"
 )
 
@@ -29,6 +31,11 @@ type planCommand struct {
 	Dimension int           `default:"128" help:"The weights in a row."`
 	Target    time.Duration `default:"10m" help:"The staleness target."`
 	Bound     time.Duration `default:"15m" help:"The staleness bound."`
+
+	Precision     string  `placeholder:"auto" help:"The table's precision: exact, auto, or a step such as 2^-10. With it, the step and the errors are predicted too. It needs --drift."`
+	RMS           float64 `name:"rms" default:"0.1" help:"The root mean square of the weights, against which a step is large or small."`
+	MaxStep       string  `placeholder:"2^-8" help:"The coarsest step that auto may take. The default is an eighth of --rms."`
+	WaitingWeight float64 `default:"10" help:"How many times more the error of waiting counts for auto than that of rounding."`
 }
 
 // percent is a share, written like 6%.
@@ -58,8 +65,66 @@ func (c *planCommand) Run() error {
 	case c.Target <= 0 || c.Bound <= c.Target:
 		return errors.New("--target must be above zero, and --bound above that")
 	}
-	c.print(os.Stdout, budget, model.Estimate(float64(budget)*float64(c.Links), c.Target, c.Bound))
+	inbound := float64(budget) * float64(c.Links)
+	if c.Precision == "" {
+		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
+		return nil
+	}
+	precision, steering, err := c.rounding(model.Format)
+	if err != nil {
+		return err
+	}
+	model.RMS, model.Grid = c.RMS, grid.Grid{Step: precision.Step}
+	var heldAtLimit bool
+	if precision.Auto {
+		model.Grid, heldAtLimit = model.Auto(inbound, c.Target, steering)
+	}
+	estimate := model.Estimate(inbound, c.Target, c.Bound)
+	c.print(os.Stdout, budget, estimate)
+	c.printRounding(os.Stdout, model, inbound, estimate.ForTarget <= inbound)
+	if heldAtLimit {
+		fmt.Println("\nAuto would be held at its coarsest step, and rows would still wait. For fresher rows, raise the budget or max_step.")
+	}
 	return nil
+}
+
+func (c *planCommand) rounding(format row.Format) (precision config.Precision, steering plan.Steering, err error) {
+	precision, err = config.ParsePrecision(c.Precision, format)
+	switch {
+	case err != nil:
+		return precision, steering, fmt.Errorf("--precision: %w", err)
+	case c.Drift == 0:
+		return precision, steering, errors.New("--precision needs --drift, such as 6%: how far rows move decides what rounding saves, and what waiting costs")
+	case !(c.RMS >= 1e-20 && c.RMS <= 1e20):
+		return precision, steering, errors.New("--rms: use a number above zero, such as 0.1")
+	case !(c.WaitingWeight >= 1e-6 && c.WaitingWeight <= 1e6):
+		return precision, steering, errors.New("--waiting-weight: use a number from 0.000001 to 1000000")
+	}
+	steering.WaitingWeight = c.WaitingWeight
+	if c.MaxStep == "" {
+		return precision, steering, nil
+	}
+	steering.MaxStep, err = config.ParseStep(c.MaxStep, format)
+	if err != nil {
+		err = fmt.Errorf("--max-step: %w", err)
+	}
+	return precision, steering, err
+}
+
+func (c *planCommand) printRounding(w io.Writer, model plan.Model, inbound float64, holdsTarget bool) {
+	rounding, waiting := model.Errors(inbound, c.Target)
+	step := status.GridText(model.Grid)
+	if !model.Grid.Exact() {
+		step += fmt.Sprintf(", for weights of RMS %g", model.RMS)
+	}
+	// The model of errors lets no row wait past the target.
+	total := "over"
+	if holdsTarget {
+		total = "about"
+	}
+	fmt.Fprintf(w, "%-20s %s\n", "step", step)
+	fmt.Fprintf(w, "%-20s %s\n", "rounding error", status.ErrorText(rounding))
+	fmt.Fprintf(w, "%-20s %s %s, waiting included\n", "total error", total, status.ErrorText(rounding+waiting))
 }
 
 func (c *planCommand) model() (plan.Model, error) {
@@ -95,12 +160,23 @@ func (c *planCommand) print(w io.Writer, budget config.Rate, estimate plan.Estim
 	}
 	verdict("target", c.Target, estimate.ForTarget)
 	if verdict("bound", c.Bound, estimate.ForBound) {
-		fmt.Fprintf(w, "%-20s about %v\n", "mean staleness", estimate.Mean.Round(time.Second))
+		fmt.Fprintf(w, "%-20s about %v\n", "mean staleness", roundMean(estimate.Mean))
 	} else {
 		fmt.Fprintf(w, "%-20s hosts would refuse; rows would wait up to %v\n", "mean staleness", estimate.Worst.Round(time.Minute))
 	}
 	fmt.Fprintf(w, "%-20s about %v\n", "one full copy", estimate.Fill.Round(time.Second))
 	if c.Drift == 0 {
 		fmt.Fprintln(w, "\nThis is for raw rows. Give --drift to count what delta coding saves.")
+	}
+}
+
+func roundMean(mean time.Duration) time.Duration {
+	switch {
+	case mean < 200*time.Millisecond:
+		return max(mean.Round(10*time.Millisecond), 10*time.Millisecond)
+	case mean < 2*time.Second:
+		return mean.Round(100 * time.Millisecond)
+	default:
+		return mean.Round(time.Second)
 	}
 }

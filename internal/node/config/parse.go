@@ -123,7 +123,7 @@ func parseTables(f field) []Table {
 			fields["dimension"].fail("dense layers vary in length: remove either dimension or dense")
 		}
 		table.Precision = optional(fields["precision"], Precision{}, func(text string) (Precision, error) { return ParsePrecision(text, table.Format) })
-		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return parseStep(text, table.Format) })
+		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return ParseStep(text, table.Format) })
 		tables = append(tables, table)
 	}
 	return tables

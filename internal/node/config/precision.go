@@ -61,12 +61,12 @@ func ParsePrecision(text string, format row.Format) (Precision, error) {
 	if _, isNumber := parseNumberOrPower(text); !isNumber {
 		return Precision{}, fmt.Errorf("%q is not a precision: use exact, auto, or a step such as 0.001 or 2^-10", text)
 	}
-	step, err := parseStep(text, format)
+	step, err := ParseStep(text, format)
 	return Precision{Step: step}, err
 }
 
-// parseStep reads a step, and takes it down to a power of two.
-func parseStep(text string, format row.Format) (float64, error) {
+// ParseStep reads a step, and takes it down to a power of two.
+func ParseStep(text string, format row.Format) (float64, error) {
 	step, isNumber := parseNumberOrPower(text)
 	finest, coarsest := grid.Finest(format), grid.Coarsest(format)
 	switch {

@@ -2,7 +2,8 @@
 //
 // It is a fluid model. A row that is written at rate w, and sent when it has
 // waited a, crosses the link once in a+1/w. Adding that up over the rows gives
-// the budget that any choice of waits needs.
+// the budget that any choice of waits needs. Grids and errors are left to
+// package tradeoff, which is the model that steers `precision: auto`.
 package plan
 
 import (
@@ -10,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -26,6 +28,9 @@ type Model struct {
 	// Drift is how far a row moves in an hour, over its length. All rows are taken
 	// to drift alike, as Adagrad makes them. Zero means that rows travel raw.
 	Drift float64
+	// Grid is what the rows are rounded to. RMS, the root mean square of the weights, matters only beside one.
+	Grid grid.Grid
+	RMS  float64
 }
 
 // Validate says what is wrong with a model.
@@ -67,7 +72,9 @@ const (
 	targetMargin, boundMargin = 0.97, 0.94
 	// keptForHotRows is the share of a link that the oldest rows leave when the target is out of reach.
 	keptForHotRows = 1.0 / 8
-	year           = 365 * 24 * 3600.0
+	// latency is the seconds from a publish to a host on an idle link.
+	latency = 0.1
+	year    = 365 * 24 * 3600.0
 )
 
 // Estimate takes a valid model, and the budget of all links into a region together.
@@ -90,11 +97,15 @@ func (m Model) Estimate(budget float64, target, bound time.Duration) Estimate {
 	}
 	price := solve(1e-3, year*year, func(price float64) bool { return m.budget(rows, waitAt(price)) <= budget })
 
+	// Even where there is room, a row takes a while to arrive, and waits for those published with it.
+	least := latency + min(allWait(0)/budget, 1)/2
+	wait := func(b band) float64 { return max(waitAt(price)(b), least) }
+
 	return Estimate{
 		ForTarget: allWait(targetMargin * target.Seconds()),
 		ForBound:  allWait(boundMargin * bound.Seconds()),
 		Worst:     duration(worst),
-		Mean:      duration(meanStaleness(rows, waitAt(price))),
+		Mean:      duration(meanStaleness(rows, wait)),
 		Fill:      duration(m.rows() * m.rawBits() / payload / budget),
 	}
 }
@@ -103,9 +114,14 @@ func (m Model) rows() float64 { return m.Bytes / float64(m.Format.Bytes(m.Dimens
 
 // budget returns the bits a second that it takes to send each row after its wait.
 func (m Model) budget(rows []band, wait func(band) float64) (bits float64) {
+	rowBits, pause := m.bits, func(b band) float64 { return 1 / b.rate }
+	if !m.Grid.Exact() {
+		// Rounded rows hardly wait, so it matters that the writes of one second are published as one.
+		rowBits, pause = m.roundedBits(), func(b band) float64 { return 1 / b.publishes() }
+	}
 	for _, b := range rows {
-		cycle := max(wait(b)+1/b.rate, 1) // a trainer publishes about once a second
-		bits += b.share * m.bits(cycle) / cycle
+		cycle := max(wait(b)+pause(b), 1) // a trainer publishes about once a second
+		bits += b.share * rowBits(cycle) / cycle
 	}
 	return bits * m.rows() / payload
 }
@@ -115,7 +131,7 @@ func meanStaleness(rows []band, wait func(band) float64) float64 {
 	for _, b := range rows {
 		a := wait(b)
 		reads += b.share * b.rate
-		stale += b.share * b.rate * a * a / 2 / (a + 1/b.rate)
+		stale += b.share * b.rate * a * a / 2 / max(a+1/b.rate, 1)
 	}
 	return stale / reads
 }

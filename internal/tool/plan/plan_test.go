@@ -102,3 +102,43 @@ func TestValidateRefusesNonsense(t *testing.T) {
 }
 
 func near(got, want, share float64) bool { return math.Abs(got/want-1) <= share }
+
+// The figures are from "freshet-lab run direct" with each precision and share of the budget. Errors are in millionths.
+func TestRoundedEstimatesAgreeWithTheLab(t *testing.T) {
+	for _, run := range []struct{ step, scale, mean, total float64 }{
+		{0, 1, 24.4, 77.5},
+		{0x1p-12, 1, 1.9, 10.4},
+		{0x1p-11, 1, 0.06, 2.9},
+		{0x1p-10, 1, 0.03, 8.7},
+		{0x1p-10, 0.5, 11.3, 60.5},
+		{0x1p-8, 0.5, 0.07, 127},
+	} {
+		model := reference()
+		model.RMS, model.Grid.Step = 0.1, run.step
+		mean := model.Estimate(run.scale*labBudget, target, bound).Mean.Seconds()
+		rounding, waiting := model.Errors(run.scale*labBudget, target)
+		if total := 1e6 * (rounding + waiting); !near(total, run.total, 0.45) || math.Abs(mean-run.mean) > 0.15*run.mean+0.05 {
+			t.Errorf("%+v: a mean of %.2f s and a total error of %.1f", run, mean, total)
+		}
+	}
+}
+
+func TestAutoCoarsensAsTheBudgetFallsUpToItsLimit(t *testing.T) {
+	model := reference()
+	model.RMS = 0.1
+	for _, want := range []struct {
+		scale, maxStep, least, most float64
+		held                        bool
+	}{
+		{scale: 10},
+		{scale: 1, least: 0x1p-11, most: 0x1p-10},
+		{scale: 0.5, least: 0x1p-9, most: 0x1p-8},
+		{scale: 0.5, maxStep: 0x1p-11, least: 0x1p-11, most: 0x1p-11, held: true},
+		{scale: 0.15, least: 0x1p-7, most: 0x1p-7, held: true},
+	} {
+		got, held := model.Auto(want.scale*labBudget, target, Steering{MaxStep: want.maxStep, WaitingWeight: 10})
+		if got.Step < want.least || got.Step > want.most || held != want.held {
+			t.Errorf("got %+v and %t, want %+v", got, held, want)
+		}
+	}
+}
