@@ -122,6 +122,7 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	b.see("#verdict", "All is well")
 	b.see(`[data-region="europe"]`, `(?s)fresh.*target 60 s.*bound 90 s.*4 of 4 ready.*% of 500 kbps`)
 
+	b.see(`[data-table="items"]`, `exact\s+none\s+0\s+0`)
 	b.flip("europe", false)
 	b.flip("origin-1", false)
 	b.flip("asia-host-2", false)
@@ -136,6 +137,20 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	}
 	b.see("body", `(?s)All is well(.*4 of 4 ready){3}`)
 	b.photograph("demo-recovered")
+}
+
+func TestBrowserSwitchesOnAutoAndSeesTheStalenessFall(t *testing.T) {
+	url, _ := servePage(t, "demo")
+	b := openTab(t, url)
+	b.see(`[data-reader="europe"]`, `europe ([5-9]|\d\d)\.\d+ s`)
+	b.photograph("demo-exact")
+	b.flip("auto", true)
+	b.see(`[data-table="items"]`, `auto\s+2\^-\d+.*e-6.*e-6`)
+	b.see(`[data-reader="europe"]`, `europe 0\.[0-4]\d s`)
+	b.see(`[data-region="europe"] .staleness`, `^\d(\.\d)? s`)
+	b.photograph("demo-auto")
+	b.flip("auto", false)
+	b.see(`[data-table="items"]`, `exact\s+none\s+\S+e-6`)
 }
 
 func TestBrowserIsToldWhenThePageIsOld(t *testing.T) {

@@ -45,8 +45,8 @@ func Train(ctx context.Context, origins []string, start time.Time, output io.Wri
 	defer publisher.Close()
 	model := newModel()
 	return repeat(ctx, start, stepEvery, output, func(step int) (tally, error) {
-		versions, err := publisher.Publish(ctx, model.step(step))
-		return tally{Rows: len(versions)}, err
+		rows, err := model.publish(ctx, publisher, step)
+		return tally{Rows: rows}, err
 	})
 }
 
@@ -78,7 +78,7 @@ func judge(rows *client.Rows, elapsed time.Duration) (t tally) {
 			continue
 		}
 		stale := staleness(id, rows.Value(i), elapsed)
-		t.add(tally{Rows: 1, Trained: min(stepOf(rows.Value(i)), 1), Stale: stale, Stalest: stale})
+		t.add(tally{Rows: 1, Trained: min(stampOf(rows.Value(i)), 1), Stale: stale, Stalest: stale})
 	}
 	return t
 }

@@ -32,20 +32,23 @@ const (
 	setUpPatience             = 2 * time.Minute
 )
 
-var settings = fmt.Sprintf(`cluster: demo
+func settings(precision string) string {
+	return fmt.Sprintf(`cluster: demo
 partitions: 6
 groups: 3
 staleness: {target: 60s, bound: 90s}
 tables:
-  - {name: %s, format: fp16, dimension: %d}`, table, dimension)
+  - {name: %s, format: fp16, dimension: %d, precision: %s}`, table, dimension, precision)
+}
 
 // Options say how to run the demo.
 type Options struct {
-	Binary   string        // the freshet command
-	Duration time.Duration // of training; zero to run until the context ends
-	Port     uint16        // of the status page, on loopback; zero for any
-	Output   io.Writer
-	Terminal bool // redraw the view in place
+	Binary    string        // the freshet command
+	Duration  time.Duration // of training; zero to run until the context ends
+	Port      uint16        // of the status page, on loopback; zero for any
+	Precision string        // of the table, at the start
+	Output    io.Writer
+	Terminal  bool // redraw the view in place
 }
 
 type demo struct {
@@ -75,7 +78,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer os.RemoveAll(folder)
 
-	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Cuttable: true, Settings: settings}
+	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Cuttable: true, Settings: settings(options.Precision)}
 	for _, region := range regions {
 		plan.Regions = append(plan.Regions, region.name)
 	}
@@ -137,7 +140,7 @@ func (d *demo) load(ctx context.Context) error {
 		return err
 	}
 	defer publisher.Close()
-	if _, err := publisher.Publish(ctx, newModel().step(0)); err != nil {
+	if _, err := newModel().publish(ctx, publisher, 0); err != nil {
 		return err
 	}
 	return d.cluster.Await(ctx, func() error {

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -10,7 +11,7 @@ import (
 )
 
 // The made-up model. Its rows are written on a fixed schedule, and each value
-// carries the step that wrote it, so a reader can tell how stale an answer is
+// carries the number of the write, so a reader can tell how stale an answer is
 // without asking Freshet or the trainer.
 const (
 	table     = "items"
@@ -24,34 +25,54 @@ const (
 	hotRows     = 500
 	rowsPerStep = 250
 
-	// A step is kept in a row's first weights, ten bits in each. Read as
-	// fp16 they are too small to matter.
-	stampWeights = 3
-	stampBits    = 10
+	// A row's first weights are its stamp: they count its writes, with one bit in each.
+	stampWeights = 10
+	// The count wraps round. For the hottest row that takes 8 minutes, which is far past the bound.
+	stampRange = 1 << stampWeights
 )
 
-// nextWrite returns the first step after the given one that writes a row.
-func nextWrite(id uint64, after int) int {
-	period := (int(id) + hotRows) / rowsPerStep
-	return after + period - (after+int(id))%period
-}
+func period(id uint64) int { return (int(id) + hotRows) / rowsPerStep }
+
+// writesBy returns how often a row has been written by the end of a step. The first load does not count.
+func writesBy(id uint64, step int) int { return (step+int(id))/period(id) - int(id)/period(id) }
+
+// stepOfWrite returns the step that writes a row for the nth time.
+func stepOfWrite(id uint64, n int) int { return (n+int(id)/period(id))*period(id) - int(id) }
 
 // staleness returns for how long a value has been superseded, some time into the training.
 func staleness(id uint64, value []byte, elapsed time.Duration) time.Duration {
-	return max(0, elapsed-time.Duration(nextWrite(id, stepOf(value)))*stepEvery)
+	// An answer can hold writes that came after the question, though not hundreds.
+	latest := writesBy(id, int(elapsed/stepEvery)) + stampRange/4
+	held := latest - (latest-stampOf(value)+stampRange)%stampRange
+	return max(0, elapsed-time.Duration(stepOfWrite(id, held+1))*stepEvery)
+}
+
+// stamp writes a count into a row's weights. A set bit is one step of the grid, so rounding keeps it.
+// The bits are a Gray code, so each write moves one weight by one step, which is lost among the others' moves.
+func stamp(weights []float32, count int, grid client.Grid) {
+	const smallestFP16 = 0x1p-24
+	count %= stampRange
+	gray := count ^ count>>1
+	for i := range stampWeights {
+		weights[i] = float32(gray>>i&1) * float32(max(grid.Step, smallestFP16))
+	}
+}
+
+// stampOf returns the count in a published value.
+func stampOf(value []byte) (count int) {
+	bit := 0
+	for i := min(stampWeights, len(value)/2) - 1; i >= 0; i-- {
+		if binary.LittleEndian.Uint16(value[2*i:]) != 0 {
+			bit ^= 1
+		}
+		count |= bit << i
+	}
+	return count
 }
 
 // popularRow draws rows about as often as they are written.
 func popularRow() uint64 {
 	return min(uint64(hotRows*math.Pow(1+rowCount/hotRows, rand.Float64()))-hotRows, rowCount-1)
-}
-
-// stepOf returns the step that wrote a value. The first load is step zero.
-func stepOf(value []byte) (step int) {
-	for i := range min(stampWeights, len(value)/2) {
-		step |= int(binary.LittleEndian.Uint16(value[2*i:])) << (i * stampBits)
-	}
-	return step
 }
 
 // model is the trainer's weights. Every process that makes one gets the same.
@@ -72,22 +93,32 @@ func (m *model) perturb(weights []float32, deviation float64) {
 	}
 }
 
-// step returns the rows that a step writes. Step zero writes them all.
-func (m *model) step(step int) client.Batch {
-	batch := client.Batch{Table: table}
+// step returns the rows that a step writes, rounded to the table's grid. Step zero writes them all.
+//
+// A real trainer hands over Weights, and its publisher rounds them. This one must know the grid for its stamps.
+func (m *model) step(step int, grid client.Grid) client.Batch {
+	batch := client.Batch{Table: table, RoundedTo: &grid, Bulk: step == 0}
 	for id := range uint64(rowCount) {
-		weights := m.weights[id*dimension:][:dimension]
+		weights, writes := m.weights[id*dimension:][:dimension], writesBy(id, step)
 		if step > 0 {
-			if nextWrite(id, step-1) != step {
+			if stepOfWrite(id, writes) != step {
 				continue
 			}
-			m.perturb(weights, 0.0005)
+			m.perturb(weights[stampWeights:], 0.0005)
 		}
-		for i := range stampWeights {
-			batch.Values = binary.LittleEndian.AppendUint16(batch.Values, uint16(step>>(i*stampBits)%(1<<stampBits)))
-		}
-		batch.Values = client.Encode(batch.Values, client.FP16, weights[stampWeights:])
+		stamp(weights, writes, grid)
+		batch.Values = grid.Encode(batch.Values, client.FP16, id, weights)
 		batch.IDs = append(batch.IDs, id)
 	}
 	return batch
+}
+
+// publish publishes a step, and returns how many rows it wrote.
+func (m *model) publish(ctx context.Context, publisher *client.Publisher, step int) (rows int, err error) {
+	grid, err := publisher.Grid(ctx, table)
+	if err != nil {
+		return 0, err
+	}
+	versions, err := publisher.Publish(ctx, m.step(step, grid))
+	return len(versions), err
 }

@@ -3,14 +3,17 @@ package demo
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/client"
 )
 
-// The reader's arithmetic must agree with what the trainer really hands over.
+// The reader's arithmetic must agree with what the trainer really hands over, on whatever grid.
 func TestStalenessRunsFromTheFirstMissedWrite(t *testing.T) {
-	const steps, elapsed = 1100, 1101 * stepEvery // past the first carry of the stamp
+	const steps, elapsed = 2100, 2101 * stepEvery // the hottest rows' stamps wrap round at step 2048
+	grids := []client.Grid{{}, {Step: 0x1p-9, FinerShare: 0.5}, {Step: 0x1p-3}}
 	model, held, published := newModel(), map[uint64][]byte{}, 0
-	for step := 1000; step <= steps; step++ {
-		batch := model.step(step)
+	for step := 2000; step <= steps; step++ {
+		batch := model.step(step, grids[step%len(grids)])
 		published += len(batch.IDs)
 		for i, id := range batch.IDs {
 			if old, ok := held[id]; ok {

@@ -57,6 +57,9 @@ func (d *demo) newPage() *page.Page {
 	p.Script = "demo/switches.js"
 	p.Handle("GET /demo/", http.StripPrefix("/demo/", http.FileServerFS(switchFiles)))
 	p.HandleFunc("GET /demo/switches", d.listSwitches)
+	p.HandleFunc("GET /demo/auto", d.showAuto)
+	p.HandleFunc("POST /demo/auto/on", func(w http.ResponseWriter, _ *http.Request) { d.setPrecision(w, "auto") })
+	p.HandleFunc("POST /demo/auto/off", func(w http.ResponseWriter, _ *http.Request) { d.setPrecision(w, "exact") })
 	p.HandleFunc("POST /demo/{name}/off", func(w http.ResponseWriter, r *http.Request) { d.flip(w, r.PathValue("name"), false) })
 	p.HandleFunc("POST /demo/{name}/on", func(w http.ResponseWriter, r *http.Request) { d.flip(w, r.PathValue("name"), true) })
 	return p

@@ -80,6 +80,7 @@ func (d *demo) printView(ctx context.Context) error {
 		fmt.Fprintln(&view, err)
 	} else {
 		d.printRegions(&view, cluster)
+		status.PrintTables(&view, cluster.Tables)
 		status.PrintWarnings(&view, cluster.Warnings)
 	}
 	if d.Terminal {
@@ -93,7 +94,9 @@ const hints = `
 Staleness is what readers measure, over the rows that they look up. Often-read rows go
 first, and every row has a deadline: the frontier's age stays under the 60 s target.
 
-Open %[4]s/ to watch, and to cut a region or kill a node. Or, in another terminal:
+Open %[4]s/ to watch, to switch on precision: auto, and to cut a region or kill a node.
+Or, in another terminal:
+  curl -X POST %[4]s/demo/auto/on        and watch the staleness fall
   curl -X POST %[4]s/demo/europe/off     and later /on; or origin-1, asia-host-2, ...
   go run ./cmd/freshet status --config %[1]s
   go run ./cmd/freshet get %[2]s 7 --relay %[3]s
@@ -108,7 +111,7 @@ func (d *demo) printRegions(view io.Writer, cluster *freshetv1.StatusResponse) {
 	fmt.Fprintln(columns, "REGION\tREADY\tSTALENESS\tFRONTIER\tBACKLOG\tBUDGET\tUSE")
 	for _, region := range cluster.Regions {
 		read, _ := d.readers[region.Name].read()
-		ready, stale := fmt.Sprintf("%d/%d", region.HostsReady, region.Hosts), fmt.Sprintf("%.1fs", read.meanStaleness().Seconds())
+		ready, stale := fmt.Sprintf("%d/%d", region.HostsReady, region.Hosts), fmt.Sprintf("%.2fs", read.meanStaleness().Seconds())
 		if region.RelaysUp == 0 {
 			ready = "silent"
 		}
@@ -140,7 +143,7 @@ func (d *demo) printSummary() {
 	fmt.Fprintln(columns, "REGION\tROWS READ\tREFUSED\tMEAN STALENESS\tWORST")
 	for _, region := range regions {
 		_, read := d.readers[region.name].read()
-		fmt.Fprintf(columns, "%s\t%s\t%s\t%.1fs\t%.1fs\n", region.name, humanize.Comma(int64(read.Rows)),
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%.2fs\t%.1fs\n", region.name, humanize.Comma(int64(read.Rows)),
 			humanize.Comma(int64(read.Refused)), read.meanStaleness().Seconds(), read.Stalest.Seconds())
 	}
 }
