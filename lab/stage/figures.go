@@ -196,9 +196,14 @@ func (r *review) linkTo(region string) network.Link {
 }
 
 // linkUse returns the mean load on the links from the training site, whether or not rows were waiting.
+// It goes minute by minute, because a fault may change the budget.
 func (r *review) linkUse(from, to time.Duration) (mean float64) {
-	for _, region := range r.RegionNames() {
-		mean += r.meter.load(r.linkTo(region), r.Real(from), r.Real(to)) / float64(r.Regions)
+	for at := from; at < to; at += time.Minute {
+		end := min(at+time.Minute, to)
+		weight := float64(end-at) / float64(to-from) / float64(r.Regions)
+		for _, region := range r.RegionNames() {
+			mean += weight * r.meter.load(r.linkTo(region), r.Real(at), r.Real(end))
+		}
 	}
 	return mean
 }
