@@ -97,11 +97,7 @@ func TestAVersionThatFlippedInARelayIsNotServedAndBlocksNoWrite(t *testing.T) {
 	for _, relay := range c.Relays["europe"] {
 		c.flip(relay, trainer, 7, versionBit+60)
 	}
-	for _, host := range c.Hosts {
-		host.Kill()
-		c.must(os.RemoveAll(host.Data))
-		c.must(host.Start())
-	}
+	c.startEmpty(c.Hosts...)
 	for _, host := range c.Hosts {
 		c.awaitUser(host, trainer, 7)
 	}
@@ -161,14 +157,7 @@ func TestAnOriginNodeFeedsNoFlippedBit(t *testing.T) {
 		c.flip(node, trainer, 7, versionBit+60)
 		c.flip(node, trainer, 8, valueBit)
 	}
-	region := append(c.Relays["europe"], c.Hosts...)
-	for _, node := range region {
-		node.Kill()
-		c.must(os.RemoveAll(node.Data))
-	}
-	for _, node := range region {
-		c.must(node.Start())
-	}
+	c.startEmpty(append(c.Relays["europe"], c.Hosts...)...)
 	c.awaitUser(c.Hosts[0], trainer, 7)
 	c.awaitUser(c.Hosts[0], trainer, 8)
 	c.awaitStatus(`origin-\d.*check this machine's memory`)

@@ -21,7 +21,7 @@ type nodeLog struct {
 func (l nodeLog) Write(line []byte) (int, error) {
 	w := l.world
 	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
-	if w.unchecked == nil && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
+	if w.unchecked == nil && len(w.flipped) == 0 && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
 		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
 	}
 	return len(line), nil

@@ -26,6 +26,10 @@ type network struct {
 	crossed int
 	// rowBytesTo counts, for each node, the bytes of rows that it took in from other sites.
 	rowBytesTo map[string]int
+	// localRowBytes counts those that went from node to node inside a site.
+	localRowBytes int
+	// stalling is a node that stays connected, and accepts subscriptions, but never ends one's comparison.
+	stalling *node
 }
 
 func newNetwork(random *rand.Rand) network {
@@ -126,6 +130,9 @@ func (w *world) transmit(c *connection, i int) {
 		if len(bytes) > replica.MaxFrame {
 			w.fatalf("%s made a frame of %d bytes", from.node.Name, len(bytes))
 		}
+		if from.node == w.stalling {
+			bytes = withoutProgress(bytes)
+		}
 		if from.node.Site == home {
 			w.crossed += len(bytes)
 		}
@@ -151,6 +158,8 @@ func (w *world) deliver(c *connection, i, most int) {
 		}
 		if from.node.Site != to.node.Site {
 			w.rowBytesTo[to.node.Name] += rowBytes(next.bytes)
+		} else {
+			w.localRowBytes += rowBytes(next.bytes)
 		}
 		if err := to.peer.Receive(w.clock(to.node), next.bytes); err != nil {
 			w.fatalf("%s: %v", to.node.Name, err)

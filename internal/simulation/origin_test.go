@@ -18,13 +18,14 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, a drop, or a note for one partition.
+// entry is a publish, a drop, an override, or a note for one partition.
 type entry struct {
-	version row.Version
-	writes  [partitions][]replica.Write
-	drop    row.Table
-	note    []byte
-	noteFor partition.ID
+	version  row.Version
+	writes   [partitions][]replica.Write
+	drop     row.Table
+	override bool
+	note     []byte
+	noteFor  partition.ID
 }
 
 // member is one origin node's place in the log.
@@ -95,6 +96,9 @@ func (w *world) applyLog(n *node, end int) {
 			continue
 		}
 		for p, writes := range e.writes {
+			if e.override {
+				n.replica.Copy(partition.ID(p)).CommitOverride(e.version)
+			}
 			if e.drop != 0 {
 				n.replica.Copy(partition.ID(p)).CommitDrop(w.clock(n), e.version, e.drop)
 			}

@@ -21,6 +21,8 @@ type record struct {
 	answers int
 	// unchecked is a node in which a test has planted wrong rows.
 	unchecked *node
+	// flipped is the rows in whose memory a test has flipped a bit. Only their lookups are checked.
+	flipped map[heldRow]bool
 }
 
 // history is one row's published states. The first is its not existing yet.
@@ -134,6 +136,9 @@ func (w *world) read(n *node, h *history) (held row.Row, position int) {
 
 // checkHeld holds every role to its frontier, which finds a hole long before a client could.
 func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
+	if w.flipped[heldRow{n, h}] {
+		return
+	}
 	if held, position := w.read(n, h); position < h.at(frontier) {
 		w.fatalf("%s claims frontier %d, but has %v at %d and lacks %d", n.Name, frontier, h, held.Version, h.states[position+1].version)
 	}

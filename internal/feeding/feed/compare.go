@@ -178,7 +178,10 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 			onlyTheirs()
 		}
 		if current.Deleted() && current.Version <= f.partition.Rows.Horizon {
-			continue // it may hide a later life and death, so it says no more than absence does
+			// It may hide a later life and death, so it says no more than absence does. Absence
+			// deletes the receiver's row, which is then no base for the next value either.
+			f.forget(refOf(table, slot))
+			continue
 		}
 		var theirs holding
 		if len(listing) > 0 && listing[0].key == current.Key {

@@ -18,7 +18,9 @@
 //	                        ◄──     Rows, in the order of a priority.Queue
 //	                        ◄──     Progress{from, to}
 //
-// A first load, a catch-up, a failover and a refill differ only in how much
+// Before that, a receiver may have the sender vouch for rows that it has at hand (vouch.go).
+//
+// A first load, a catch-up and a failover differ only in how much
 // the comparison finds. An audit is the same comparison over all rows and
 // their values. Whatever else goes wrong, the remedy is a new session.
 //

@@ -23,13 +23,15 @@ type Receiver struct {
 	Drained, Restored bool
 	// Compared says that a Progress has come, and so that the opening comparison is over.
 	Compared bool
+	// SenderTables is what the sender holds, if it awaits checks.
+	SenderTables []*wire.TableSize
 
 	partition *Partition
 	started   bool
 	// tables is how many tables the subscription named.
 	tables int
-	// horizon is the sender's, when the session began.
-	horizon row.Version
+	// horizon and restamped are the sender's, when the session began.
+	horizon, restamped row.Version
 	// promised is the end of the last span; applied counts messages as Sender.sent does.
 	promised row.Version
 	applied  uint64
@@ -54,7 +56,7 @@ type Context struct {
 
 // Subscribe begins a session, and returns its first message.
 func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
-	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest())}
+	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest()), CanCheck: true}
 	request.KnowsGrids, request.KnowsAbbreviations = true, true
 	for _, table := range p.Rows.Tables() {
 		request.Tables = append(request.Tables, uint64(table.ID()))
@@ -100,7 +102,7 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 }
 
 func (r *Receiver) start(start *wire.Start) error {
-	if start == nil || r.started || start.Horizon > start.Frontier {
+	if start == nil || r.started || start.Horizon > start.Frontier || start.Restamped > start.Horizon {
 		return errMalformed
 	}
 	for _, drop := range start.Drops {
@@ -109,7 +111,7 @@ func (r *Receiver) start(start *wire.Start) error {
 		}
 	}
 	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
-	r.telling = start.WantsHistory
+	r.telling, r.restamped, r.SenderTables = start.WantsHistory, row.Version(start.Restamped), start.Sizes
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
 		return errors.New("a table arrived that the sender would not compare")
@@ -208,6 +210,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 			rows.Horizon = r.horizon
 		}
 		rows.Advance(to)
+		rows.Restamped = max(rows.Restamped, r.restamped)
 	}
 	version := from
 	for i, age := range progress.MarkAgesMs {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/vouch"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -17,6 +18,8 @@ type Sender struct {
 	feed *Feed
 	// outbox goes before all else, and so before any Progress that covers it.
 	outbox []*wire.Message
+	// checks is not nil while the receiver has rows to check, which comes first of all; see vouch.go.
+	checks *vouch.Hasher
 	// opening is the comparison that begins the session. No Progress is sent until it is done.
 	opening *comparison
 	audit   audit
@@ -73,6 +76,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
+	f.sender.awaitChecks(request, start)
 	if f.delta && request.KnowsAbbreviations {
 		f.sender.numbers = tableNumbers{}
 	}
@@ -90,7 +94,7 @@ func (s *Sender) Close() {
 }
 
 // Comparing reports whether the session is still finding out what the receiver lacks.
-func (s *Sender) Comparing() bool { return !s.opening.done() }
+func (s *Sender) Comparing() bool { return s.checks != nil || !s.opening.done() }
 
 // Outrun reports whether tombstones that the receiver needs were lost since
 // the session began. Only a new session can make up for them.
@@ -168,7 +172,7 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
 		return append(out, message)
 	}
-	if s.opening.canAsk() {
+	if s.checks == nil && s.opening.canAsk() {
 		out = append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
 	}
 	if s.holdsBack() {

@@ -61,13 +61,17 @@ type contents struct {
 	regions []*regionFeed
 }
 
-// newContents needs no lock.
-func (c *Copy) newContents(rows *rowset.Set) contents {
+func (c *Copy) newPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partition {
 	const marksPerTarget = 200
 	timeline := frontier.NewTimeline(c.options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.options.Target, c.options.Bound)
 	planner.SetRounds(c.options.TopK)
-	made := contents{partition: feed.NewPartition(rows, timeline, planner, &c.node.memory)}
+	return feed.NewPartition(rows, timeline, planner, memory)
+}
+
+// newContents needs no lock.
+func (c *Copy) newContents(rows *rowset.Set) contents {
+	made := contents{partition: c.newPartition(rows, &c.node.memory)}
 	for _, site := range c.options.Regions {
 		made.addRegion(site, c.options).trackedFrom = rows.Frontier
 	}
@@ -114,7 +118,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
 	case Relay:
 		c.observe(now)
 		c.subscribeToSibling(now, peers)
-		c.refill(now)
+		c.tickRefill(now)
 		c.chooseImport(now, peers)
 		c.expireRegions(now)
 		c.reportLookups(now)

@@ -19,6 +19,7 @@ type inbound struct {
 	receiver *feed.Receiver
 	// hurried is the last awaited time that the sender was told of.
 	hurried time.Duration
+	checking
 	// nextHurry is the earliest that it may be told of another.
 	nextHurry time.Duration
 }
@@ -44,12 +45,21 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 		c.partition.AddHints(now, request)
 	}
 	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
+	if !peer.local() && c.wantsRefill() {
+		in.refill, in.secret = &refill{}, c.options.Secret[:]
+		request.CheckSecret = in.secret
+	}
 	c.inbound = append(c.inbound, in)
 	peer.subscribed.Store(true)
 	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
 }
 
-func (c *Copy) closeInbound(in *inbound) { c.inbound = without(c.inbound, in) }
+func (c *Copy) closeInbound(in *inbound) {
+	if in.refill != nil {
+		in.refill.close()
+	}
+	c.inbound = without(c.inbound, in)
+}
 
 func (c *Copy) unsubscribe(in *inbound) {
 	c.closeInbound(in)
@@ -72,11 +82,15 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
 	case *wire.Message_Answer:
 		c.heard(peer, message.Session, body.Answer)
-	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry:
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check:
 		if out := c.outboundTo(peer); out != nil && out.number == message.Session {
 			c.handleAsSender(context.Now, out, message)
 		}
 	default:
+		if peer.remote.Role == Host {
+			c.handleFetched(peer, context, message)
+			return
+		}
 		in := c.inboundFrom(peer)
 		if in == nil || in.number != message.Session {
 			return
@@ -93,6 +107,8 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 	case *wire.Message_End:
 		c.closeInbound(in)
 		return nil
+	case *wire.Message_Checked:
+		return c.handleChecked(context.Now, in, message.GetChecked())
 	case *wire.Message_Audited:
 		c.audits++
 		c.audit(in.peer) // not before: a copy that is part mended would spread the rest
@@ -120,6 +136,7 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 		for _, drop := range message.GetStart().Drops {
 			c.dropTable(row.Table(drop.Table), row.Version(drop.Version))
 		}
+		c.startChecks(context.Now, in, message.GetStart())
 		c.dropShunned()
 	case message.GetProgress() != nil:
 		c.advanced(context.Now, in)

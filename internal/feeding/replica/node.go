@@ -12,6 +12,7 @@
 //   - a relay chooses whom to take them from in source.go and diversion.go, a host in standby.go;
 //   - lookup.go reads them, if ready.go allows, and reads.go reports what was read;
 //   - catalog.go passes down the tables and the bound that the origin recorded;
+//   - refill.go takes lost rows back from a host, and check.go has the sender vouch for them;
 //   - repair.go puts right what memory has damaged;
 //   - lending.go and senders.go agree on who may spend a site's budgets.
 //
@@ -79,8 +80,10 @@ type Options struct {
 	Regions []string
 	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
 	Relays func(partition.ID) []string
-	// NoRefill, on a relay, has it believe no host, at the price of fetching lost rows from afar.
+	// NoRefill, on a relay, has it take no rows from hosts, at the price of fetching lost rows from afar.
 	NoRefill bool
+	// Secret, on a relay, keys the sums by which a host's rows are checked. No host may be able to guess it.
+	Secret [32]byte
 	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
 	Route func(partition.ID, route.View) route.Choice
 	// Inherits names, for each relay of a region that has links to others, the sibling whose heir it is.
@@ -91,16 +94,16 @@ type Options struct {
 
 // Node is one process's copies and peers.
 type Node struct {
-	options  Options
-	memory   feed.Memory
-	copies   []atomic.Pointer[Copy] // by partition
-	sessions atomic.Uint64          // the last session number used
-	lookups  atomic.Uint64          // counts them, to vary which rows are sampled
-	offer    atomic.Pointer[offer]
-	reach    atomic.Int32
-	traffic  traffic
-	catalog  knownCatalog
-	repairs  repairs
+	options   Options
+	memory    feed.Memory
+	copies    []atomic.Pointer[Copy] // by partition
+	sessions  atomic.Uint64          // the last session number used
+	lookups   atomic.Uint64          // counts them, to vary which rows are sampled
+	offer     atomic.Pointer[offer]
+	reach     atomic.Int32
+	traffic   traffic
+	catalog   knownCatalog
+	incidents incidents
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.

@@ -142,6 +142,8 @@ func (c *Copy) handleAsSender(now time.Duration, out *outbound, message *wire.Me
 	switch body := message.Body.(type) {
 	case *wire.Message_Unsubscribe:
 		c.closeOutbound(out, keepForSibling)
+	case *wire.Message_Check:
+		c.answerCheck(out, body.Check)
 	case *wire.Message_Hurry:
 		c.hurry(now, out)
 	case *wire.Message_Reads:

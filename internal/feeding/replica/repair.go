@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -35,7 +33,7 @@ func (c *Copy) repairIfDamaged(now time.Duration) {
 	}
 	rows := c.partition.DiscardDamaged()
 	c.log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
-	c.node.repairs.add(now)
+	c.node.incidents.noteRepair(now)
 	// A discarded row may have been served or fed, so the copy must prove again that it will not go backward.
 	c.started, c.restored, c.repairing, c.synced = now, false, true, nil
 	c.durable = 0
@@ -65,31 +63,4 @@ func (c *Copy) checkCeiling(now time.Duration) {
 		rows.LowerCeiling(c.partition.Timeline.Newest())
 	}
 	c.sampledCeiling = ceilingSample{version: rows.Ceiling, at: now}
-}
-
-// rememberRepairs is how long a node warns of its memory.
-const rememberRepairs = time.Hour
-
-// repairs counts the times that a node's copies have found damage.
-type repairs struct {
-	mu    sync.Mutex
-	count int
-	last  time.Duration
-}
-
-func (r *repairs) add(now time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.count++
-	r.last = now
-}
-
-// MemoryTrouble says what to do if a relay or host has lately found damage in its memory, and is otherwise nil.
-func (n *Node) MemoryTrouble(now time.Duration) error {
-	n.repairs.mu.Lock()
-	defer n.repairs.mu.Unlock()
-	if n.repairs.count == 0 || now-n.repairs.last > rememberRepairs {
-		return nil
-	}
-	return fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", n.repairs.count)
 }

@@ -20,7 +20,10 @@ const (
 
 // sources is where a relay's or host's copy takes its rows from.
 type sources struct {
-	retryAt map[*Peer]time.Duration
+	retryAt     map[*Peer]time.Duration
+	refillStage refillStage
+	// refused is some of the rows that a refill did not accept.
+	refused []refusedRow
 
 	// route is the site that the region should import from, or "".
 	route steady[string]
@@ -70,28 +73,6 @@ func (c *Copy) subscribeToSibling(now time.Duration, peers []*Peer) {
 	}
 }
 
-// refill lets a relay that lost its rows take them back from a host, when its sibling lost them too.
-func (c *Copy) refill(now time.Duration) {
-	best := c.partition.Rows.Frontier
-	for _, in := range c.inbound {
-		if in.peer.remote.Role == Host {
-			if in.receiver.Drained {
-				c.unsubscribe(in)
-			}
-			return
-		}
-		if in.peer.local() {
-			best = max(best, in.receiver.SenderFrontier)
-		}
-	}
-	if c.restored || c.options.NoRefill {
-		return
-	}
-	if ahead := first(c.outbound, func(out *outbound) bool { return out.peer.remote.Role == Host && out.claimed > best }); ahead != nil {
-		c.subscribe(now, ahead.peer)
-	}
-}
-
 // fillingLocally reports whether the region may yet have rows that this relay lacks.
 //
 // One that was cut off must be level with its sibling before it takes over from it, as
@@ -104,14 +85,7 @@ func (c *Copy) fillingLocally(now time.Duration, current *inbound) bool {
 	if c.restored {
 		return false
 	}
-	gathered := now-c.started >= gather
-	for _, in := range c.inbound {
-		if in.peer.remote.Role == Host && !in.receiver.Drained {
-			return true
-		}
-		gathered = gathered || in.receiver.Restored
-	}
-	return !gathered
+	return now-c.started < gather && !slices.ContainsFunc(c.inbound, func(in *inbound) bool { return in.receiver.Restored })
 }
 
 // chooseImport keeps one session with another site, if this relay is the region's importer.

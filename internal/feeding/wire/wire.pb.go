@@ -289,6 +289,7 @@ type Message struct {
 	//	*Message_Reads
 	//	*Message_Unsubscribe
 	//	*Message_Hurry
+	//	*Message_Check
 	//	*Message_Start
 	//	*Message_Digests
 	//	*Message_Rows
@@ -297,6 +298,7 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Audited
 	//	*Message_End
+	//	*Message_Checked
 	//	*Message_Question
 	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -400,6 +402,15 @@ func (x *Message) GetHurry() *Hurry {
 	return nil
 }
 
+func (x *Message) GetCheck() *Check {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStart() *Start {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Start); ok {
@@ -472,6 +483,15 @@ func (x *Message) GetEnd() *End {
 	return nil
 }
 
+func (x *Message) GetChecked() *Checked {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Checked); ok {
+			return x.Checked
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetQuestion() *Question {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Question); ok {
@@ -515,6 +535,10 @@ type Message_Hurry struct {
 	Hurry *Hurry `protobuf:"bytes,15,opt,name=hurry,proto3,oneof"`
 }
 
+type Message_Check struct {
+	Check *Check `protobuf:"bytes,50,opt,name=check,proto3,oneof"`
+}
+
 type Message_Start struct {
 	// From the sender.
 	Start *Start `protobuf:"bytes,7,opt,name=start,proto3,oneof"`
@@ -548,6 +572,10 @@ type Message_End struct {
 	End *End `protobuf:"bytes,14,opt,name=end,proto3,oneof"`
 }
 
+type Message_Checked struct {
+	Checked *Checked `protobuf:"bytes,51,opt,name=checked,proto3,oneof"`
+}
+
 type Message_Question struct {
 	// Outside any session. An answer repeats its question's number in `session`.
 	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
@@ -567,6 +595,8 @@ func (*Message_Unsubscribe) isMessage_Body() {}
 
 func (*Message_Hurry) isMessage_Body() {}
 
+func (*Message_Check) isMessage_Body() {}
+
 func (*Message_Start) isMessage_Body() {}
 
 func (*Message_Digests) isMessage_Body() {}
@@ -582,6 +612,8 @@ func (*Message_Progress) isMessage_Body() {}
 func (*Message_Audited) isMessage_Body() {}
 
 func (*Message_End) isMessage_Body() {}
+
+func (*Message_Checked) isMessage_Body() {}
 
 func (*Message_Question) isMessage_Body() {}
 
@@ -602,6 +634,10 @@ type Subscribe struct {
 	// Progress, but count from `frontier`, and back from when this message was made.
 	MarkVersions []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
 	MarkAgesMs   []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
+	// The receiver can make checks. An older release cannot.
+	CanCheck bool `protobuf:"varint,50,opt,name=can_check,json=canCheck,proto3" json:"can_check,omitempty"`
+	// If set, the receiver has rows from a host to check, and this keys the sums. It never goes to a host.
+	CheckSecret []byte `protobuf:"bytes,51,opt,name=check_secret,json=checkSecret,proto3" json:"check_secret,omitempty"`
 	// The receiver can decode rows that are coded on a grid. An older release cannot.
 	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
 	// The same for Rows.table_number.
@@ -685,6 +721,20 @@ func (x *Subscribe) GetMarkVersions() []uint64 {
 func (x *Subscribe) GetMarkAgesMs() []uint64 {
 	if x != nil {
 		return x.MarkAgesMs
+	}
+	return nil
+}
+
+func (x *Subscribe) GetCanCheck() bool {
+	if x != nil {
+		return x.CanCheck
+	}
+	return false
+}
+
+func (x *Subscribe) GetCheckSecret() []byte {
+	if x != nil {
+		return x.CheckSecret
 	}
 	return nil
 }
@@ -784,7 +834,12 @@ type Start struct {
 	// Every drop that the sender knows of. One that learns of another ends its sessions.
 	Drops []*Drop `protobuf:"bytes,3,rep,name=drops,proto3" json:"drops,omitempty"`
 	// The sender knows nothing of what the receiver reads.
-	WantsHistory  bool `protobuf:"varint,4,opt,name=wants_history,json=wantsHistory,proto3" json:"wants_history,omitempty"`
+	WantsHistory bool `protobuf:"varint,4,opt,name=wants_history,json=wantsHistory,proto3" json:"wants_history,omitempty"`
+	// The version that the last override gave to every row, or zero.
+	Restamped uint64 `protobuf:"varint,50,opt,name=restamped,proto3" json:"restamped,omitempty"`
+	// The sender will not compare until the receiver's last Check. It then lists its tables too.
+	AwaitsChecks  bool         `protobuf:"varint,51,opt,name=awaits_checks,json=awaitsChecks,proto3" json:"awaits_checks,omitempty"`
+	Sizes         []*TableSize `protobuf:"bytes,52,rep,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +902,223 @@ func (x *Start) GetWantsHistory() bool {
 	return false
 }
 
+func (x *Start) GetRestamped() uint64 {
+	if x != nil {
+		return x.Restamped
+	}
+	return 0
+}
+
+func (x *Start) GetAwaitsChecks() bool {
+	if x != nil {
+		return x.AwaitsChecks
+	}
+	return false
+}
+
+func (x *Start) GetSizes() []*TableSize {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+type TableSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Tombstones included.
+	Rows uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// In memory.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSize) Reset() {
+	*x = TableSize{}
+	mi := &file_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSize) ProtoMessage() {}
+
+func (x *TableSize) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
+func (*TableSize) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TableSize) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableSize) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TableSize) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Check asks whether the live rows that the receiver has at hand, in some key ranges, were published.
+type Check struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Only rows above this version count.
+	Above uint64 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
+	// A range is the keys whose leading `bits` bits equal a prefix. Each prefix is less the one before.
+	Bits       uint32   `protobuf:"varint,3,opt,name=bits,proto3" json:"bits,omitempty"`
+	PrefixGaps []uint64 `protobuf:"varint,4,rep,packed,name=prefix_gaps,json=prefixGaps,proto3" json:"prefix_gaps,omitempty"`
+	Sums       []uint64 `protobuf:"fixed64,5,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// There are no more checks. This one asks nothing, and gets no answer.
+	Last          bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Check) Reset() {
+	*x = Check{}
+	mi := &file_wire_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Check) ProtoMessage() {}
+
+func (x *Check) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Check) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Check) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
+func (x *Check) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
+func (x *Check) GetPrefixGaps() []uint64 {
+	if x != nil {
+		return x.PrefixGaps
+	}
+	return nil
+}
+
+func (x *Check) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *Check) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+// Checked answers the oldest Check that has no answer yet.
+type Checked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bit for each of its ranges.
+	Matches       []byte `protobuf:"bytes,1,opt,name=matches,proto3" json:"matches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked) Reset() {
+	*x = Checked{}
+	mi := &file_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked) ProtoMessage() {}
+
+func (x *Checked) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked.ProtoReflect.Descriptor instead.
+func (*Checked) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Checked) GetMatches() []byte {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
 // Drop says that all of a table's rows were deleted at a version.
 type Drop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -858,7 +1130,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1142,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1155,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -908,7 +1180,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1192,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1205,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -951,7 +1223,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1235,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1248,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -1029,7 +1301,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1313,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1326,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -1100,7 +1372,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1384,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1397,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -1194,7 +1466,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1478,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1491,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mend) GetSenderFrontier() uint64 {
@@ -1246,7 +1518,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1530,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1543,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -1327,7 +1599,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1611,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1624,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -1423,7 +1695,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1707,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1720,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -1494,7 +1766,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1778,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1791,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -1580,7 +1852,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1864,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1877,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 // Reads counts a receiver's lookups since its last report.
@@ -1624,7 +1896,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1908,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1921,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -1698,7 +1970,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1982,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1995,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -1753,7 +2025,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +2037,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2050,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -1821,7 +2093,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2105,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2118,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Wait) GetRegion() string {
@@ -1875,7 +2147,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2159,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2172,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -1929,7 +2201,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2213,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2226,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -1992,7 +2264,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2276,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2289,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -2065,7 +2337,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xb1\x06\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x91\a\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
@@ -2074,6 +2346,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05reads\x18\x05 \x01(\v2\x13.freshet.wire.ReadsH\x00R\x05reads\x12=\n" +
 	"\vunsubscribe\x18\x06 \x01(\v2\x19.freshet.wire.UnsubscribeH\x00R\vunsubscribe\x12+\n" +
 	"\x05hurry\x18\x0f \x01(\v2\x13.freshet.wire.HurryH\x00R\x05hurry\x12+\n" +
+	"\x05check\x182 \x01(\v2\x13.freshet.wire.CheckH\x00R\x05check\x12+\n" +
 	"\x05start\x18\a \x01(\v2\x13.freshet.wire.StartH\x00R\x05start\x121\n" +
 	"\adigests\x18\b \x01(\v2\x15.freshet.wire.DigestsH\x00R\adigests\x12(\n" +
 	"\x04rows\x18\t \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
@@ -2082,10 +2355,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x04gone\x18\v \x01(\v2\x12.freshet.wire.GoneH\x00R\x04gone\x124\n" +
 	"\bprogress\x18\f \x01(\v2\x16.freshet.wire.ProgressH\x00R\bprogress\x121\n" +
 	"\aaudited\x18\r \x01(\v2\x15.freshet.wire.AuditedH\x00R\aaudited\x12%\n" +
-	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x124\n" +
+	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x121\n" +
+	"\achecked\x183 \x01(\v2\x15.freshet.wire.CheckedH\x00R\achecked\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
-	"\x04body\"\xa5\x02\n" +
+	"\x04body\"\xe5\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -2094,17 +2368,36 @@ const file_wire_proto_rawDesc = "" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12#\n" +
 	"\rmark_versions\x18\x06 \x03(\x04R\fmarkVersions\x12 \n" +
 	"\fmark_ages_ms\x18\a \x03(\x04R\n" +
-	"markAgesMs\x12\x1f\n" +
+	"markAgesMs\x12\x1b\n" +
+	"\tcan_check\x182 \x01(\bR\bcanCheck\x12!\n" +
+	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12\x1f\n" +
 	"\vknows_grids\x18< \x01(\bR\n" +
 	"knowsGrids\x12/\n" +
 	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
-	"\x05Hurry\"\x8c\x01\n" +
+	"\x05Hurry\"\xfe\x01\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
 	"\x05drops\x18\x03 \x03(\v2\x12.freshet.wire.DropR\x05drops\x12#\n" +
-	"\rwants_history\x18\x04 \x01(\bR\fwantsHistory\"6\n" +
+	"\rwants_history\x18\x04 \x01(\bR\fwantsHistory\x12\x1c\n" +
+	"\trestamped\x182 \x01(\x04R\trestamped\x12#\n" +
+	"\rawaits_checks\x183 \x01(\bR\fawaitsChecks\x12-\n" +
+	"\x05sizes\x184 \x03(\v2\x17.freshet.wire.TableSizeR\x05sizes\"K\n" +
+	"\tTableSize\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x90\x01\n" +
+	"\x05Check\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\x12\x12\n" +
+	"\x04bits\x18\x03 \x01(\rR\x04bits\x12\x1f\n" +
+	"\vprefix_gaps\x18\x04 \x03(\x04R\n" +
+	"prefixGaps\x12\x12\n" +
+	"\x04sums\x18\x05 \x03(\x06R\x04sums\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"#\n" +
+	"\aChecked\x12\x18\n" +
+	"\amatches\x18\x01 \x01(\fR\amatches\"6\n" +
 	"\x04Drop\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x05\n" +
@@ -2203,7 +2496,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Backing)(nil),     // 1: freshet.wire.Backing
@@ -2213,55 +2506,61 @@ var file_wire_proto_goTypes = []any{
 	(*Unsubscribe)(nil), // 5: freshet.wire.Unsubscribe
 	(*Hurry)(nil),       // 6: freshet.wire.Hurry
 	(*Start)(nil),       // 7: freshet.wire.Start
-	(*Drop)(nil),        // 8: freshet.wire.Drop
-	(*End)(nil),         // 9: freshet.wire.End
-	(*Digests)(nil),     // 10: freshet.wire.Digests
-	(*Scope)(nil),       // 11: freshet.wire.Scope
-	(*Differences)(nil), // 12: freshet.wire.Differences
-	(*Mend)(nil),        // 13: freshet.wire.Mend
-	(*Rows)(nil),        // 14: freshet.wire.Rows
-	(*Piece)(nil),       // 15: freshet.wire.Piece
-	(*Gone)(nil),        // 16: freshet.wire.Gone
-	(*Progress)(nil),    // 17: freshet.wire.Progress
-	(*Audited)(nil),     // 18: freshet.wire.Audited
-	(*Reads)(nil),       // 19: freshet.wire.Reads
-	(*Question)(nil),    // 20: freshet.wire.Question
-	(*Answer)(nil),      // 21: freshet.wire.Answer
-	(*Wait)(nil),        // 22: freshet.wire.Wait
-	(*Note)(nil),        // 23: freshet.wire.Note
-	(*Delivery)(nil),    // 24: freshet.wire.Delivery
-	(*Backlog)(nil),     // 25: freshet.wire.Backlog
+	(*TableSize)(nil),   // 8: freshet.wire.TableSize
+	(*Check)(nil),       // 9: freshet.wire.Check
+	(*Checked)(nil),     // 10: freshet.wire.Checked
+	(*Drop)(nil),        // 11: freshet.wire.Drop
+	(*End)(nil),         // 12: freshet.wire.End
+	(*Digests)(nil),     // 13: freshet.wire.Digests
+	(*Scope)(nil),       // 14: freshet.wire.Scope
+	(*Differences)(nil), // 15: freshet.wire.Differences
+	(*Mend)(nil),        // 16: freshet.wire.Mend
+	(*Rows)(nil),        // 17: freshet.wire.Rows
+	(*Piece)(nil),       // 18: freshet.wire.Piece
+	(*Gone)(nil),        // 19: freshet.wire.Gone
+	(*Progress)(nil),    // 20: freshet.wire.Progress
+	(*Audited)(nil),     // 21: freshet.wire.Audited
+	(*Reads)(nil),       // 22: freshet.wire.Reads
+	(*Question)(nil),    // 23: freshet.wire.Question
+	(*Answer)(nil),      // 24: freshet.wire.Answer
+	(*Wait)(nil),        // 25: freshet.wire.Wait
+	(*Note)(nil),        // 26: freshet.wire.Note
+	(*Delivery)(nil),    // 27: freshet.wire.Delivery
+	(*Backlog)(nil),     // 28: freshet.wire.Backlog
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
 	3,  // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
 	1,  // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
 	4,  // 3: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	12, // 4: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	19, // 5: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	15, // 4: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	22, // 5: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	5,  // 6: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
 	6,  // 7: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	7,  // 8: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	10, // 9: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	14, // 10: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	15, // 11: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	16, // 12: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	17, // 13: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	18, // 14: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	9,  // 15: freshet.wire.Message.end:type_name -> freshet.wire.End
-	20, // 16: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	21, // 17: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	8,  // 18: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	11, // 19: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	13, // 20: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	13, // 21: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	22, // 22: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	24, // 23: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 8: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	7,  // 9: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	13, // 10: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	17, // 11: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	18, // 12: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	19, // 13: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	20, // 14: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	21, // 15: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	12, // 16: freshet.wire.Message.end:type_name -> freshet.wire.End
+	10, // 17: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	23, // 18: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	24, // 19: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	11, // 20: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	8,  // 21: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	14, // 22: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	16, // 23: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	16, // 24: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	25, // 25: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	27, // 26: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2275,6 +2574,7 @@ func file_wire_proto_init() {
 		(*Message_Reads)(nil),
 		(*Message_Unsubscribe)(nil),
 		(*Message_Hurry)(nil),
+		(*Message_Check)(nil),
 		(*Message_Start)(nil),
 		(*Message_Digests)(nil),
 		(*Message_Rows)(nil),
@@ -2283,6 +2583,7 @@ func file_wire_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Audited)(nil),
 		(*Message_End)(nil),
+		(*Message_Checked)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
 	}
@@ -2292,7 +2593,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package config
 
 import (
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -8,6 +9,8 @@ import (
 
 // Replica returns the options that origin nodes and relays have in common, for a new incarnation of one.
 func (c *Config) Replica(role replica.Role, site string, node Node) replica.Options {
+	var secret [32]byte
+	_, _ = cryptorand.Read(secret[:]) // it never fails
 	return replica.Options{
 		Self: replica.Identity{
 			Cluster: c.Fingerprint(), Name: node.Name, Site: site, Address: node.Address,
@@ -21,6 +24,7 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		Delta:      c.Feeds.Delta,
 		FeedMemory: c.Feeds.Memory,
 		NoRefill:   c.Feeds.NoRefill,
+		Secret:     secret,
 		Inherits:   c.Inherits(),
 	}
 }

@@ -50,7 +50,7 @@ func (d *damage) note(table *Table, slot store.Slot) {
 
 // Damaged reports whether a row has failed a check, or the set's own versions are out of order.
 func (s *Set) Damaged() bool {
-	return s.damage.found.Load() || s.Frontier > s.Ceiling || s.Horizon > s.Frontier
+	return s.damage.found.Load() || s.Frontier > s.Ceiling || s.Horizon > s.Frontier || s.Restamped > s.Horizon
 }
 
 // LowerCeiling corrects a ceiling that is known to be too high, and finds the rows above the new one.
@@ -79,6 +79,6 @@ func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
 		rows += len(slots)
 	}
 	s.damage = damage{discards: s.damage.discards + 1}
-	s.Frontier, s.Horizon = 0, 0
+	s.Frontier, s.Horizon, s.Restamped = 0, 0, 0
 	return rows
 }

@@ -14,16 +14,19 @@ import (
 // An image is a set's saved form, in little-endian words and values. Whatever carries
 // it, a checkpoint or a Raft snapshot, checks it for damage.
 //
-//	| frontier | run ... | drop ... | ceilingMark | ceiling | 0 | horizon |
+//	| frontier | run ... | drop ... | restamped? | ceilingMark | ceiling | 0 | horizon |
 //	run: | table | count | row ... |
 //	row: | key | version | 4 bytes: length, 0 if deleted | value |
 //	drop: | table | dropMark | version |
+//	restamped: | restampedMark | version |
 
 const (
 	// dropMark stands where a run has its count.
 	dropMark = 1<<64 - 1
 	// ceilingMark stands where a run has its table. Images of earlier releases have no ceiling.
 	ceilingMark = 1<<64 - 1
+	// restampedMark does too, after an override.
+	restampedMark = 1<<64 - 2
 )
 
 // runBytes is about how much is copied under the lock at a time.
@@ -67,6 +70,9 @@ func (s *Set) ending(frontier row.Version) (end []byte) {
 		if table.Dropped != 0 {
 			words = append(words, uint64(table.ID()), dropMark, uint64(table.Dropped))
 		}
+	}
+	if s.Restamped != 0 && s.Restamped <= frontier {
+		words = append(words, restampedMark, uint64(s.Restamped))
 	}
 	for _, word := range append(words, ceilingMark, uint64(s.Ceiling), 0, uint64(min(s.Horizon, frontier))) {
 		end = binary.LittleEndian.AppendUint64(end, word)
@@ -136,6 +142,10 @@ func (l *loader) load() error {
 	l.newest = l.set.Frontier
 	hasCeiling := false
 	for id := row.Table(l.word()); id != 0; id = row.Table(l.word()) {
+		if id == restampedMark {
+			l.set.Restamped = row.Version(l.word())
+			continue
+		}
 		if id == ceilingMark {
 			l.set.Ceiling, hasCeiling = row.Version(l.word()), true
 			continue
@@ -167,8 +177,8 @@ func (l *loader) load() error {
 	if l.newest > l.set.Ceiling {
 		return fmt.Errorf("%w: it has version %d, and none above %d had been published", disk.ErrDamaged, l.newest, l.set.Ceiling)
 	}
-	if l.set.Horizon > l.set.Frontier {
-		return errors.New("its horizon is above its frontier")
+	if l.set.Horizon > l.set.Frontier || l.set.Restamped > l.set.Horizon {
+		return errors.New("its horizon is above its frontier, or below its last override")
 	}
 	return nil
 }

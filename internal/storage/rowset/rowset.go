@@ -9,12 +9,14 @@ import (
 
 // Set is a partition's rows.
 //
-// Invariants: Horizon <= Frontier <= Ceiling, and none of them falls unless memory was damaged; see damage.go.
+// Invariants: Restamped <= Horizon <= Frontier <= Ceiling, and none of them falls unless memory was damaged; see damage.go.
 type Set struct {
 	// Frontier: the set holds every change up to this version, and maybe newer ones.
 	Frontier row.Version
 	// Horizon: a row that was deleted at or below this version may have left no tombstone.
 	Horizon row.Version
+	// Restamped is the version that the last override gave to every row, or zero.
+	Restamped row.Version
 	// Ceiling is the highest version that has come from upstream. No row is newer.
 	Ceiling row.Version
 

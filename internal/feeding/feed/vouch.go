@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/vouch"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A session may begin with checks (package vouch), ahead of its opening comparison. It does if the
+// receiver has rows from a host and so sends a secret, or if its frontier is from before an override.
+
+// awaitChecks holds the opening comparison back if the receiver has rows to check, and says so in start.
+func (s *Sender) awaitChecks(request *wire.Subscribe, start *wire.Start) {
+	rows := s.feed.partition.Rows
+	start.Restamped = uint64(rows.Restamped)
+	// Only a feed to another site spends anything on a secret, so a host cannot ask that of its relay.
+	refilling := len(request.CheckSecret) > 0 && !s.feed.eager
+	if !refilling && !(request.CanCheck && row.Version(request.Frontier) < rows.Restamped) {
+		return
+	}
+	s.checks = vouch.NewHasher(nil)
+	if refilling {
+		s.checks = vouch.NewHasher(request.CheckSecret)
+	}
+	start.AwaitsChecks = true
+	for _, table := range rows.Tables() {
+		start.Sizes = append(start.Sizes, &wire.TableSize{Table: uint64(table.ID()), Rows: uint64(table.Len()), Bytes: uint64(table.Bytes())})
+	}
+}
+
+// HandleCheck answers one of the receiver's checks. The last gets no answer, and lets the comparison begin.
+func (s *Sender) HandleCheck(check *wire.Check) (*wire.Checked, error) {
+	if s.checks == nil {
+		return nil, errMalformed
+	}
+	if check.Last {
+		s.checks = nil
+		return nil, nil
+	}
+	return vouch.Answer(check, s.checks, func(keys row.Range) iter.Seq2[row.Row, row.Row] {
+		return s.feed.states(row.Table(check.Table), keys)
+	})
+}
+
+// states is a vouch.States. A base is a published state too, and the one that a region's hosts have
+// of a row that is waiting. Once the receiver holds it again, the row can be coded against it as before.
+func (f *Feed) states(id row.Table, keys row.Range) iter.Seq2[row.Row, row.Row] {
+	return func(yield func(present, believed row.Row) bool) {
+		table := f.partition.Rows.Existing(id)
+		if table == nil {
+			return
+		}
+		for slot := range table.Scan(keys.Keys()) {
+			present := f.partition.Rows.Read(table, slot)
+			believed := present
+			if entry, lacked := f.lacking(refOf(table, slot)); lacked && (entry.base != 0 || entry.heldDeleted) {
+				believed = row.Row{Key: present.Key, Version: entry.held, Value: f.partition.bases.value(table.Number, entry.base)}
+			}
+			if !yield(present, believed) {
+				return
+			}
+		}
+	}
+}
+
+// SenderSize adds up SenderTables.
+func (r *Receiver) SenderSize() (rows int, bytes int64) {
+	for _, size := range r.SenderTables {
+		rows, bytes = rows+int(size.Rows), bytes+int64(size.Bytes)
+	}
+	return rows, bytes
+}
+
+// SenderHas reports whether a table is among SenderTables.
+func (r *Receiver) SenderHas(id row.Table) bool {
+	return slices.ContainsFunc(r.SenderTables, func(size *wire.TableSize) bool { return row.Table(size.Table) == id })
+}
+
+// PrecedesOverride reports whether the copy's frontier is from before an override that the sender has passed.
+func (r *Receiver) PrecedesOverride() bool { return r.partition.Rows.Frontier < r.restamped }
+
+// RestampedRows returns the copy's own rows as candidates for the version that an override has given them.
+//
+// The feeds are not told of the new versions, or every receiver would be sent every row. Once this copy's
+// frontier passes the override its sessions begin again, and each receiver checks its own rows in turn.
+func (r *Receiver) RestampedRows() vouch.Candidates {
+	p := r.partition
+	return vouch.Candidates{Rows: p.Rows, Restamped: r.restamped, Own: true, Accept: func(id row.Table, restamped row.Row) {
+		table := p.Rows.Table(id)
+		if slot, present := table.Find(restamped.Key); present {
+			p.set(table, slot, restamped)
+		}
+	}}
+}
+
+// FetchedRows returns rows from a host as candidates. They are those above a version,
+// and accepted counts the ones that move to this copy.
+func (r *Receiver) FetchedRows(fetched *Partition, above row.Version, accepted *int) vouch.Candidates {
+	p := r.partition
+	return vouch.Candidates{Rows: fetched.Rows, Above: above, Restamped: r.restamped, Accept: func(id row.Table, published row.Row) {
+		*accepted++
+		p.Merge(p.Rows.Table(id), published, Arrival{Born: p.Timeline.AsOf(p.Rows.Frontier)})
+	}}
+}

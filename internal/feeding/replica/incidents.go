@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// rememberIncidents is how long a node warns of something that it has put right by itself.
+const rememberIncidents = time.Hour
+
+// incidents is what a node's copies have come through, and an operator should still hear of.
+type incidents struct {
+	mu sync.Mutex
+	// repairs counts the times that a copy has found damage in memory.
+	repairs    int
+	repairedAt time.Duration
+	// falseHost is the last that offered a refill rows that were never published.
+	falseHost string
+	falseAt   time.Duration
+}
+
+func (i *incidents) noteRepair(now time.Duration) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.repairs++
+	i.repairedAt = now
+}
+
+func (i *incidents) noteFalseRows(now time.Duration, host string) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.falseHost, i.falseAt = host, now
+}
+
+// Incidents says what a relay or host has lately come through and what to do about it, or returns nil.
+func (n *Node) Incidents(now time.Duration) error {
+	i := &n.incidents
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	var memory, refill error
+	if i.repairs > 0 && now-i.repairedAt < rememberIncidents {
+		memory = fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", i.repairs)
+	}
+	if i.falseHost != "" && now-i.falseAt < rememberIncidents {
+		refill = fmt.Errorf("refused rows from host %s that were never published: find out why that host had them, and start it on an empty folder", i.falseHost)
+	}
+	return errors.Join(memory, refill)
+}
