@@ -48,12 +48,17 @@ type Settings struct {
 const (
 	// payload is what packet headers, frames and the budget's margin leave of a link.
 	payload = 0.945
+	// keepUpBytes is what a partition's pings and progress take each second. It matters only on thin links.
+	keepUpBytes = 150
 	// defaultLimit is the coarsest step by default, as a share of a table's root mean square.
 	defaultLimit = 1.0 / 8
 	// A table counts as having this share of an even part of the lookups, at least. One that nobody reads yet may be read tomorrow.
 	leastReads = 0.05
-	// The grids move only for a gain of leastGain of the cost. It takes more while there are few periods to go by.
-	leastGain, earlyGain = 0.02, 0.5
+	// The grids move only to gain a share of the cost. That is larger on the way to a coarser grid,
+	// which leaves cold rows behind on it, and while there are few periods to go by.
+	finerGain, coarserGain, earlyGain = 0.03, 0.08, 0.5
+	// A backlog grows by the second, so grids go coarser at once. They go finer only after so many periods of agreement.
+	finerPatience = 5
 	// negligibleError is about what fp16 adds by itself.
 	negligibleError = 3e-8
 	// Rows that wait for this share of the target lose nothing worth counting, and fill their blocks.
@@ -66,6 +71,8 @@ const (
 type Controller struct {
 	shape   partition.Shape
 	history history
+	// wantedFiner counts the decisions in a row that found more bytes to be worth spending.
+	wantedFiner int
 }
 
 // NewController returns the controller of a cluster with the given staleness target.
@@ -132,10 +139,17 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 	model := tradeoff.New(c.link(settings, recent), described)
 	best := model.Best(limits)
 	staying, moving := model.Predict(present), model.Predict(best)
-	if isWorthAMove(staying, moving, len(recent)) {
+	switch {
+	case !isWorthAMove(staying, moving, len(recent)):
+		c.wantedFiner = 0
+		return Decision{Grids: present, Expected: staying}
+	case moving.Load > staying.Load && c.wantedFiner < finerPatience:
+		c.wantedFiner++
+		return Decision{Grids: present, Expected: staying}
+	default:
+		c.wantedFiner = 0
 		return Decision{Grids: best, Expected: moving}
 	}
-	return Decision{Grids: present, Expected: staying}
 }
 
 // isWorthAMove is the hysteresis. Every move has a price, since rows on a coarser grid cost more bytes when they leave it.
@@ -146,6 +160,10 @@ func isWorthAMove(staying, moving tradeoff.Outcome, periods int) bool {
 		if gain > 0 && moving.Load < staying.Load {
 			return true
 		}
+	}
+	leastGain := finerGain
+	if moving.Rounding > staying.Rounding {
+		leastGain = coarserGain
 	}
 	needed := staying.Cost * (leastGain + earlyGain/math.Pow(float64(periods), 1.5))
 	if moving.Rounding == 0 {
@@ -173,7 +191,12 @@ func (t Table) limit() float64 {
 }
 
 func (c *Controller) link(settings Settings, recent []stretch) tradeoff.Link {
-	link := tradeoff.Link{BytesPerSecond: payload * settings.BitsPerSecond / 8, Target: c.history.target, WaitingWeight: settings.WaitingWeight}
+	link := tradeoff.Link{
+		BytesPerSecond:       payload * settings.BitsPerSecond / 8,
+		KeepUpBytesPerSecond: keepUpBytes * float64(c.shape.Partitions),
+		Target:               c.history.target,
+		WaitingWeight:        settings.WaitingWeight,
+	}
 	for _, s := range recent {
 		if s.silence > 0 {
 			link.Arrivals = append(link.Arrivals, tradeoff.Arrival{Length: s.silence})

@@ -73,7 +73,7 @@ func TestItFollowsTheBudgetBothWays(t *testing.T) {
 		t.Errorf("back on the first budget the level is %.2f, and was %.2f", w.level(), usualLevel)
 	}
 	w.budget = 5 * usualBudget
-	if w.run(time.Minute); !w.tables[0].Grid.Exact() {
+	if w.run(2 * time.Minute); !w.tables[0].Grid.Exact() {
 		t.Errorf("with room for exact rows the grid is %v", w.tables[0].Grid)
 	}
 }
@@ -187,18 +187,19 @@ func TestTablesShareOnePrice(t *testing.T) {
 	half := usual()
 	half.rows, half.reads = half.rows/2, 0.5
 	w := settled(t, 1, half, half)
-	if first, second := w.level(), level(w.tables[1].Grid); math.Abs(first-second) > 1 {
+	first, second := w.level(), level(w.tables[1].Grid)
+	if math.Abs(first-second) > 1 {
 		t.Errorf("equal tables are on levels %.2f and %.2f", first, second)
 	}
 	w.tables[1].Weight = 64
-	w.run(time.Minute)
+	w.run(2 * time.Minute)
 	light, heavy := w.level(), level(w.tables[1].Grid)
 	if heavy > light-2 {
 		t.Errorf("a table of 64 times the weight is on level %.2f, and the other on %.2f", heavy, light)
 	}
 	w.tables[1].Weight, w.tables[1].Auto, w.tables[1].Grid = 1, false, grid.Grid{}
-	if w.run(time.Minute); !w.tables[1].Grid.Exact() || w.level() < light+0.5 {
-		t.Errorf("beside an exact table the level went from %.2f to %.2f", light, w.level())
+	if w.run(time.Minute); !w.tables[1].Grid.Exact() || w.level() < first+0.5 {
+		t.Errorf("beside an exact table the level went from %.2f to %.2f", first, w.level())
 	}
 }
 

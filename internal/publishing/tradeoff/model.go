@@ -14,6 +14,8 @@ type Model struct {
 	curves []map[float64]*curve
 	// errorPerSecondOfWait is the error if every write waited for one second.
 	errorPerSecondOfWait float64
+	// errorOfTurns is what a link that is full adds, whichever rows it puts first.
+	errorOfTurns float64
 }
 
 // New returns the model of some tables on a link, whose BytesPerSecond must be above zero.
@@ -21,17 +23,45 @@ func New(link Link, tables []Table) *Model {
 	m := &Model{link: link, tables: tables}
 	for _, table := range tables {
 		m.curves = append(m.curves, map[float64]*curve{})
+		var measured, writes, drift float64
 		for _, class := range table.Writes {
-			m.errorPerSecondOfWait += table.errorPerSecondOfWait(class)
+			measured += table.errorPerSecondOfWait(class)
+			writes += class.PerSecond
+			drift += class.PerSecond * class.RowWrites * table.relative(class.Change)
+		}
+		m.errorPerSecondOfWait += measured
+		// Rows that are much read and seldom written can hold most of the error, and samples of
+		// writes mostly miss them. So what is read is taken to drift at least as fast as what is written.
+		if writes > 0 {
+			m.errorOfTurns += turnWait * link.Target.Seconds() * max(measured, table.Weight*drift/writes)
 		}
 	}
 	return m
 }
 
+// turnWait, as a share of the target, is how long even the most urgent row waits on a full
+// link, because partitions take turns. The curves would let such a row go at once.
+const turnWait = 1.0 / 1000
+
+// chanceOfFull returns the chance that a link is full at a load.
+func (m *Model) chanceOfFull(load float64) float64 {
+	excess := math.Log(load+m.link.KeepUpBytesPerSecond/m.link.BytesPerSecond) / doubt
+	if excess > 0 {
+		return 1 - math.Exp(-excess)/2
+	}
+	if excess < -doubtReach {
+		return 0
+	}
+	return math.Exp(excess) / 2
+}
+
 // Predict takes a grid for each table.
 func (m *Model) Predict(grids []grid.Grid) Outcome {
 	total := m.total(grids)
-	_, waiting, excess := total.fit(1)
+	price, waiting, excess := total.fit(1)
+	if price > 0 {
+		waiting += m.errorOfTurns
+	}
 	return Outcome{
 		Load: total.load[0], Rounding: total.rounding, Waiting: waiting + m.errorOfBursts(total.load[0]),
 		MissesTarget: excess > 0, Cost: m.cost(total),
@@ -60,14 +90,15 @@ func (m *Model) curve(table int, step float64) *curve {
 // uneven, training varies, and every failover leaves a backlog. So the cost is a mean over rooms
 // whose logarithm has a Laplace distribution of this scale. That is where slack comes from. Where
 // rounding is cheap, even a small chance of waiting outweighs it. Where it is dear, rows wait anyway.
-const doubt = 0.05
+// It is cut off at doubtReach times the scale, so that a link with room to spare gets exact rows.
+const doubt, doubtReach = 0.04, 7
 
 type room struct{ share, chance float64 }
 
 var rooms = func() (rooms []room) {
-	const stride, reach = 0.25, 5 // in units of doubt
+	const stride = 0.25
 	var sum float64
-	for x := -float64(reach); x <= reach; x += stride {
+	for x := -float64(doubtReach); x <= doubtReach; x += stride {
 		rooms = append(rooms, room{share: math.Exp(doubt * x), chance: math.Exp(-math.Abs(x))})
 		sum += math.Exp(-math.Abs(x))
 	}
@@ -78,7 +109,8 @@ var rooms = func() (rooms []room) {
 }()
 
 func (m *Model) cost(total *curve) float64 {
-	cost := total.rounding + m.link.WaitingWeight*m.errorOfBursts(total.load[0])
+	load := total.load[0]
+	cost := total.rounding + m.link.WaitingWeight*(m.errorOfBursts(load)+m.chanceOfFull(load)*m.errorOfTurns)
 	for _, room := range rooms {
 		// Load that no wait can fit ends in hosts that refuse, and a row that is refused is all error.
 		_, waiting, excess := total.fit(room.share)

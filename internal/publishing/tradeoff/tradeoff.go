@@ -24,6 +24,8 @@ import (
 type Link struct {
 	// BytesPerSecond is what the tightest region can take in, after packet headers and other overheads.
 	BytesPerSecond float64
+	// KeepUpBytesPerSecond is what pings and short frames take of that while no row waits. On a full link they ride along with rows.
+	KeepUpBytesPerSecond float64
 	// Target is the longest that a row may wait.
 	Target time.Duration
 	// WaitingWeight is how many times more the error of waiting counts than that of rounding.
