@@ -1,7 +1,9 @@
 package tradeoff
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/grid"
 )
@@ -23,20 +25,37 @@ func New(link Link, tables []Table) *Model {
 	m := &Model{link: link, tables: tables}
 	for _, table := range tables {
 		m.curves = append(m.curves, map[float64]*curve{})
-		var measured, writes, drift float64
 		for _, class := range table.Writes {
-			measured += table.errorPerSecondOfWait(class)
-			writes += class.PerSecond
-			drift += class.PerSecond * class.RowWrites * table.relative(class.Change)
+			m.errorPerSecondOfWait += table.errorPerSecondOfWait(class)
 		}
-		m.errorPerSecondOfWait += measured
-		// Rows that are much read and seldom written can hold most of the error, and samples of
-		// writes mostly miss them. So what is read is taken to drift at least as fast as what is written.
-		if writes > 0 {
-			m.errorOfTurns += turnWait * link.Target.Seconds() * max(measured, table.Weight*drift/writes)
-		}
+		// Rows that are much read and seldom written can hold most of this error, and samples of
+		// writes mostly miss them. So what is read is taken to drift as fast as what is written.
+		m.errorOfTurns += turnWait * link.Target.Seconds() * table.Weight * table.usualDrift()
 	}
 	return m
+}
+
+// usualDrift returns how fast a written row's error grows while it waits. It is the median
+// over writes, because a cold row that was written twice by chance would swamp a mean.
+func (t Table) usualDrift() float64 {
+	drift := func(class Class) float64 { return class.RowWrites * class.Change }
+	var writes float64
+	var classes []Class
+	for _, class := range t.Writes {
+		if drift(class) > 0 {
+			classes = append(classes, class)
+			writes += class.PerSecond
+		}
+	}
+	slices.SortFunc(classes, func(a, b Class) int { return cmp.Compare(drift(a), drift(b)) })
+	var below float64
+	for _, class := range classes {
+		below += class.PerSecond
+		if below >= writes/2 {
+			return t.relative(drift(class))
+		}
+	}
+	return 0
 }
 
 // turnWait, as a share of the target, is how long even the most urgent row waits on a full
