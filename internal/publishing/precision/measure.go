@@ -15,7 +15,7 @@ import (
 
 const (
 	// messageBytes is what the feed's message adds to a block.
-	messageBytes = 27
+	messageBytes = 20
 	// A feed puts about mostBlockRows in a block, when it has that many.
 	mostBlockRows = 128
 )
@@ -85,7 +85,7 @@ func trueChange(record Record, sample Sample, rms float64) (_ tradeoff.Lattice, 
 	lattice := tradeoff.NewLattice(record.Table, rms, step)
 	seen := meanSquare(format, sample.Old, sample.New)
 	switch {
-	case oldStep > max(step, record.Grid.Step) || oldStep > step && step < record.Grid.Step/2:
+	case oldStep > lattice.Spacing():
 		return lattice, lattice.TrueChange(seen - oldStep*oldStep/12), false
 	case oldStep < step:
 		rounded := grid.Grid{Step: step}.Repack(nil, format, 0, sample.Old)

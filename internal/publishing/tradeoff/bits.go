@@ -67,6 +67,9 @@ func (l *Lattice) add(share, spacing float64) {
 	l.parts = append(l.parts, latticePart{share, spacing, math.Log2(spacing)})
 }
 
+// Spacing returns the distance between neighbouring values where it is largest.
+func (l Lattice) Spacing() float64 { return l.parts[0].spacing }
+
 // Bytes returns what an ideal coder spends on a row whose true weights have moved
 // by a mean square of change, and the chance that any rounded weight has moved at all.
 func (l Lattice) Bytes(change float64) (bytes, changed float64) {
