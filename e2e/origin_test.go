@@ -193,6 +193,7 @@ func TestOneNodeGoesOnAloneOnlyWhenOverridden(t *testing.T) {
 	c.must(err)
 	c.awaitWhole()
 	c.checkOrigin(trainer)
+	c.learnRestampedVersions(trainer)
 	c.train(trainer)
 	c.awaitEqual(trainer)
 }

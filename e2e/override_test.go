@@ -90,3 +90,27 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 		}
 	}
 }
+
+// learnRestampedVersions adds to a trainer's history the versions that an override has given its rows.
+// Each live row must have kept its value, under a higher version.
+func (c cluster) learnRestampedVersions(t *trainer) {
+	c.t.Helper()
+	origin, ids := c.origin(), map[string][]uint64{}
+	for name := range t.history {
+		if t.latest(name).value != nil {
+			ids[name.table] = append(ids[name.table], name.id)
+		}
+	}
+	for table, ids := range ids {
+		rows, err := origin.Read(c.ctx, table, ids)
+		c.must(err)
+		for i, got := range rows {
+			name := rowName{table, ids[i]}
+			before := t.latest(name)
+			if !bytes.Equal(got.Value, before.value) || got.Version <= before.version {
+				c.t.Fatalf("%v was at version %d, and is at %d after the override, or has another value", name, before.version, got.Version)
+			}
+			t.history[name] = append(t.history[name], state{got.Version, before.value})
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"bytes"
+	"log/slog"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+func TestAHostCanMakeARelayHoldLittleMoreThanThePartition(t *testing.T) {
+	wide := row.NewTable("wide", row.FP32, 256)
+	for reason, table := range map[string]row.Table{"more than the partition holds": wide, "not known upstream": row.NewTable("other", row.FP32, 256)} {
+		p, logged := newPair(t), new(bytes.Buffer)
+		p.relay.Copy(0).log = slog.New(slog.NewTextHandler(logged, nil))
+		p.origin.Copy(0).Commit(p.now, 1, []Write{{Table: wide, Key: 1, Value: make([]byte, wide.Width())}})
+
+		options := p.relay.options
+		options.Self = Identity{Name: "host", Site: "east", Role: Host, Incarnation: 3}
+		host := New(options)
+		t.Cleanup(host.Close)
+		var madeUp []Write
+		for id := range uint64(8 * spareBytes / table.Width()) {
+			madeUp = append(madeUp, Write{Table: table, Key: table.Key(id), Value: make([]byte, table.Width())})
+		}
+		host.Hold(p.now, 0).Commit(p.now, 2, madeUp)
+		toHost, toRelay := p.relay.Connect(p.now, options.Self, func() {}), host.Connect(p.now, p.relay.options.Self, func() {})
+
+		sent := 0
+		p.run(t, 60, func(frame []byte) []byte {
+			p.origin.Copy(0).Confirm(1, p.now)
+			host.Tick(p.now)
+			for range 10 {
+				fromHost := toRelay.Next(p.now, nil, math.Inf(1))
+				sent += len(fromHost)
+				if toHost.Receive(p.now, fromHost) != nil || toRelay.Receive(p.now, toHost.Next(p.now, nil, math.Inf(1))) != nil {
+					t.Fatal("a frame was refused")
+				}
+			}
+			return frame
+		})
+		status := p.relay.Copy(0).Status(p.now)
+		if sent > 2*spareBytes || !strings.Contains(logged.String(), reason) || status.Rows != 1 || status.NotReady != nil {
+			t.Errorf("the relay took %d bytes, and holds %d rows (%v). It logged:\n%s", sent, status.Rows, status.NotReady, logged)
+		}
+	}
+}

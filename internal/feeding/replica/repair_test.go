@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// These tests plant versions under good checksums, as a bit does that flips on a row's way into the store.
+
+const highBit = 1 << 60
+
+// fedPair has published key 1 at version 5, and other rows up to version 9.
+func fedPair(t *testing.T) *pair {
+	p := newPair(t)
+	p.publish(5)
+	p.origin.Copy(0).Commit(p.now, 9, []Write{{Table: items, Key: 4, Value: []byte{9, 0, 0, 0}}})
+	p.runConfirmed(t, 5)
+	return p
+}
+
+func (p *pair) runConfirmed(t *testing.T, seconds int) {
+	origin := p.origin.Copy(0)
+	p.run(t, seconds, func(frame []byte) []byte {
+		origin.Confirm(origin.Status(p.now).Frontier, p.now)
+		return frame
+	})
+}
+
+func (p *pair) plant(version row.Version) {
+	table := p.relay.Copy(0).partition.Rows.Table(items)
+	slot, _ := table.Find(1)
+	table.Set(slot, version, table.Row(slot).Value)
+}
+
+func (p *pair) expectMended(t *testing.T) {
+	t.Helper()
+	relay := p.relay.Copy(0)
+	relay.Read(items, 1, func(r row.Row) {
+		if r.Version != 5 || r.Deleted() {
+			t.Errorf("the relay has %v", r)
+		}
+	})
+	if status := relay.Status(p.now); status.NotReady != nil || status.Mended != 1 {
+		t.Errorf("the relay has mended %d rows, and says: %v", status.Mended, status.NotReady)
+	}
+}
+
+func TestAVersionAboveTheCeilingIsRefusedAndFetchedAgain(t *testing.T) {
+	p := fedPair(t)
+	p.plant(5 | highBit)
+	relay := p.relay.Copy(0)
+	if _, err := relay.Save(new(bytes.Buffer)); err == nil {
+		t.Error("it was saved")
+	}
+	var refusal *NotReady
+	if err := relay.Ready(p.now); !errors.As(err, &refusal) || refusal.Reason != Repairing {
+		t.Errorf("the copy says: %v", err)
+	}
+	p.runConfirmed(t, 5)
+	p.expectMended(t)
+}
+
+func TestACeilingThatRoseWithAFalseVersionIsCorrectedByTheOriginsMarks(t *testing.T) {
+	p := fedPair(t)
+	p.plant(5 | highBit)
+	p.relay.Copy(0).partition.Rows.Ceiling = 5 | highBit
+	p.runConfirmed(t, 20)
+	p.expectMended(t)
+}
+
+func TestAnAuditMendsAVersionThatIsTooHighOrTooLow(t *testing.T) {
+	for _, version := range []row.Version{7, 4} {
+		p := fedPair(t)
+		p.plant(version)
+		p.origin.Copy(0).Audit()
+		p.runConfirmed(t, 5)
+		p.expectMended(t)
+	}
+}
+
+func TestAnImageWithAVersionAboveItsCeilingDoesNotLoad(t *testing.T) {
+	p := fedPair(t)
+	var image bytes.Buffer
+	if _, err := p.relay.Copy(0).Save(&image); err != nil {
+		t.Fatal(err)
+	}
+	stored := func(version uint64) []byte {
+		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, 1), version)
+	}
+	flipped := bytes.Replace(image.Bytes(), stored(5), stored(5|highBit), 1)
+	if err := p.relay.Copy(0).Load(p.now, bytes.NewReader(flipped)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("loading it gave: %v", err)
+	}
+}
