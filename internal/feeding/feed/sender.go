@@ -123,6 +123,10 @@ func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) e
 		return err
 	}
 	s.queueFindings(table.ID(), found)
+	// A frontier passes an override in one step. Until the last waiting row has gone it stands still, and grows old.
+	if current == s.opening && current.done() && s.promised < s.feed.partition.Rows.Restamped {
+		s.Hurry(now)
+	}
 	return nil
 }
 

@@ -16,6 +16,8 @@ type chain struct {
 	now           time.Duration
 	origin, relay *Node
 	nodes         []*Node
+	// era is added to every version.
+	era row.Version
 	// ways has both directions of each connection.
 	ways []way
 }
@@ -53,7 +55,7 @@ func (c *chain) connect(a, b *Node, rate float64) {
 func (c *chain) step() {
 	const hot = 200
 	c.now += chainStep
-	version, value := row.Version(c.now/chainStep), make([]byte, hotTable.Width())
+	version, value := c.era+row.Version(c.now/chainStep), make([]byte, hotTable.Width())
 	writes := []Write{{Table: coldTable, Key: coldTable.Key(uint64(version)), Value: value}}
 	for id := range uint64(hot) {
 		writes = append(writes, Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
@@ -100,5 +102,31 @@ func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 		if err, hurried := host.Ready(c.now), age() < chainTarget/2; err != nil || hurried != (len(relays) == 2) {
 			t.Errorf("%s: the frontier is %v old, and the host says: %v", story, age(), err)
 		}
+	}
+}
+
+// The frontier can pass an override only in one step, once every row that was waiting has crossed.
+func TestAnOverrideOnAFullLinkCostsNoReadiness(t *testing.T) {
+	c := &chain{T: t}
+	c.origin, c.relay = c.add("origin", "training", Origin), c.add("relay", "east", Relay, "relay")
+	host := c.add("host", "east", Host, "relay")
+	c.origin.Copy(0).SetLeading(true)
+	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
+	c.connect(c.origin, c.relay, 6000)
+	c.connect(c.relay, host, math.Inf(1))
+	for c.now < 3*chainTarget {
+		c.step()
+	}
+	age := func() time.Duration { return host.Copy(0).Status(c.now).Age }
+	before, oldest := age(), age()
+	c.era = row.Version(0).NextEra(time.Unix(0, 0))
+	c.origin.Copy(0).CommitOverride(c.era)
+	for c.now < 5*chainTarget {
+		c.step()
+		oldest = max(oldest, age())
+	}
+	t.Logf("the host's frontier was %v old, and then at most %v", before, oldest)
+	if before < chainTarget/2 || oldest > chainTarget*14/10 {
+		t.Errorf("the target is %v, and the bound half as much again", chainTarget)
 	}
 }
