@@ -9,6 +9,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)
 - [Dropping tombstones without bringing rows back](deletes.md)
+- [A checksum for each row, and a ceiling for each copy](flipped-bits.md)
+- [An override stamps every row again](after-an-override.md)
+- [A relay takes a host's rows only on the origin's word](checking-a-refill.md)
 - [A drop is one fact, and each session begins with it](dropping-a-table.md)
 - [The origin records each table's shape](the-catalog.md)
 - [What a receiver can make its sender keep](trust-flows-down.md)

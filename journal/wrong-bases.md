@@ -51,6 +51,8 @@ The origin could publish its older value again by itself, but that would overwri
 
 **Not mended.** Once the tombstone of a lost delete has expired, the row looks like one that went missing, and an audit puts it back under its older version.
 
+All of this section has since been replaced: [an override now stamps every row again](after-an-override.md).
+
 ## Two ways to be fed nothing, found on the way
 
 - **Relays whose files differ.** If both took a partition to be theirs, they displaced each other at the sender before any comparison ended. If neither did, they stood in and gave way in step.

@@ -44,7 +44,7 @@ type overrideCommand struct {
 
 func (*overrideCommand) Help() string {
 	return "This is the last resort: if the absent nodes or their disks can come back, wait for them instead. " +
-		"If rows were lost, regions may hold versions that the origin no longer has, so publish the model again. `freshet verify` says whether any remain."
+		"Every row of an overridden group gets a new version, and the regions go forward to what the origin has left. Restart the trainers afterwards."
 }
 
 func (c *overrideCommand) Run(ctx context.Context) error {

@@ -2,6 +2,7 @@ package rowset
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
 
@@ -45,6 +46,19 @@ func TestSnapshotRoundTrip(t *testing.T) {
 	}
 	if !bytes.Equal(save(t, set), snapshot) {
 		t.Error("saving it again gives other bytes")
+	}
+}
+
+func TestAnImageOfAnEarlierReleaseTakesItsCeilingFromItsRows(t *testing.T) {
+	image := sample(t, 30)
+	const ceilingAt, endAt = 32, 16 // from the end
+	set, err := Load(bytes.NewReader(slices.Delete(image, len(image)-ceilingAt, len(image)-endAt)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	if set.Ceiling != 33 || set.Damaged() {
+		t.Errorf("its ceiling is %d", set.Ceiling)
 	}
 }
 

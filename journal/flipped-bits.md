@@ -1,0 +1,45 @@
+# A checksum for each row, and a ceiling for each copy
+
+**The problem.** A review flipped a high bit of one version in a relay's memory. Hosts served that version, no later write could replace it, and `verify` passed.
+Rows merge by highest version, so the wrong one won everywhere. We reproduced it by writing to `/proc/PID/mem`. The same tests showed that a flipped key
+made a host answer "not found", and that an origin node's flipped version reached the hosts.
+
+## What finds it
+
+| option | finds | misses |
+|---|---|---|
+| Let the audit overwrite a version that is too high | any flip, within the hour | It is served and spread meanwhile, and mending it takes a host backward. |
+| A ceiling: no row may be above what came from upstream | high bits, at once and for nothing | Values, keys, bits that flip down, and bits that flip up but stay below the ceiling. Bit 30 is only 18 minutes, so the ceiling soon passes such a row if nobody reads it. |
+| A checksum for each row | any flip in the store, at once | A flip before the checksum is made, or a checkpoint that has one under good checksums. |
+| **All three** | | |
+
+The checksum is the root fix. The other two are a few lines each, and cover what it cannot. The ceiling follows the rows that senders pass, so a flip on the way raises it too.
+Marks correct that: what a copy held at some time cannot be above a later mark. We first meant to make the ceiling from marks alone, but rows arrive ahead of the marks that cover them.
+
+| `BenchmarkLookup`, 256-byte rows, best of 60 on a loaded machine | in the cache | 4 million rows | bytes a row |
+|---|---|---|---|
+| no checksum | 81 ns | 195 ns | 281.8 |
+| **32 bits of xxh3** | 102 ns | 222 ns | 285.8 |
+| CRC-32C | 113 ns | 256 ns | 285.8 |
+
+We guessed that the CRC instruction would win. For rows this short it is one chain of dependent steps. A host spends about 625 ns on a row in all, so the checksum is about 4%.
+A write pays twice, since the row that it replaces is checked too: a flipped version would otherwise become a floor, and let a frontier pass a change that was never sent.
+By arithmetic, a host's memory goes from 1.14 to just over 1.15 times its rows. Sixteen bits would have kept it under, and let one flip in 65,536 through. We chose the promise.
+
+## What mends it
+
+| option | |
+|---|---|
+| Correct the bit from a CRC's syndrome | No network. But only for one bit, so another way is needed as well. |
+| Ask the sender for that one row | The cheapest. But the key may be what flipped, and every feed would need to know of a hole below the frontier. |
+| Throw the partition away | Simple. A relay whose sibling is down would fetch it all over the link. |
+| **Discard the row, and set the frontier to zero** | The copy is then like one part way through its first load, which every rule already handles. One comparison finds what is missing. |
+
+The price is that a host refuses the whole partition for one comparison, and not only the row.
+
+An origin node has no sender. Giving up its seat, as an outvoted member does, would stop the group if another member were down, and lose it if all three had a flip.
+So it loads its own checkpoint and replays its log. Those are sound, because a checkpoint that meets a damaged row is not written.
+
+## Not covered
+
+The index, the marks, a feed's backlog and the ledger's own version have no checksum. The index is 4% of a host's memory, and the rest far less. A flipped frontier is noticed only if it is above the ceiling.
