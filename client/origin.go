@@ -23,6 +23,7 @@ type Origin struct {
 	leaders     *leader.Finder
 	shape       partition.Shape
 	fingerprint string
+	clusterID   string
 	tables      atomic.Pointer[[]Table]
 	// description is where tables came from.
 	description atomic.Pointer[freshetv1.DescribeResponse]
@@ -47,7 +48,7 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 		return nil, err
 	}
 	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
-	o.fingerprint = description.Fingerprint
+	o.fingerprint, o.clusterID = description.Fingerprint, description.ClusterId
 	o.options = inCluster(options, description.ClusterId)
 	o.leaders = leader.NewFinder(origins, o.dial)
 	return o, nil

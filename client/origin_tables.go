@@ -19,6 +19,9 @@ func (o *Origin) Partitions() int { return o.shape.Partitions }
 // Fingerprint names the cluster, with its partitions and groups.
 func (o *Origin) Fingerprint() string { return o.fingerprint }
 
+// ClusterID tells the cluster from others of the same name.
+func (o *Origin) ClusterID() string { return o.clusterID }
+
 // List returns a page of a partition's rows. Like Read, it waits through a change of leader.
 func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	group := partition.ID(request.Partition).Group(o.shape.Groups)

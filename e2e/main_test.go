@@ -86,7 +86,7 @@ type cluster struct {
 	ctx context.Context
 }
 
-// start runs a cluster, beside those of other tests, and waits until it is ready.
+// start runs a cluster, beside those of other tests, and waits until it is ready, if it can be.
 func start(t *testing.T, plan local.Plan) cluster {
 	t.Helper()
 	t.Parallel()
@@ -99,7 +99,9 @@ func start(t *testing.T, plan local.Plan) cluster {
 	}
 	c := cluster{running, t, ctx}
 	t.Cleanup(c.stop)
-	c.must(c.AwaitReady(ctx))
+	if !plan.NoInit {
+		c.must(c.AwaitReady(ctx))
+	}
 	return c
 }
 

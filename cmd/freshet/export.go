@@ -12,6 +12,11 @@ import (
 
 type exportCommand struct {
 	originFlags
+	snapshotFlags
+}
+
+// snapshotFlags are shared by the commands that write a snapshot.
+type snapshotFlags struct {
 	Folder   localPath `arg:"" help:"The local folder to write the snapshot in."`
 	Table    []string  `placeholder:"NAME" help:"Only this table. Otherwise all."`
 	FileSize string    `default:"64MiB" help:"About how large each file is. Six are in memory at a time."`
@@ -23,21 +28,37 @@ func (*exportCommand) Help() string {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	fileBytes, err := humanize.ParseBytes(c.FileSize)
-	if err != nil {
-		return fmt.Errorf("--file-size: %q is not a size: write one such as 256MiB", c.FileSize)
+	if _, err := c.fileBytes(); err != nil { // before any wait for the origin
+		return err
 	}
 	origin, err := c.dialOrigin(ctx)
 	if err != nil {
 		return err
 	}
 	defer origin.Close()
+	return c.write(ctx, origin)
+}
+
+func (c *snapshotFlags) fileBytes() (int64, error) {
+	size, err := humanize.ParseBytes(c.FileSize)
+	if err != nil {
+		return 0, fmt.Errorf("--file-size: %q is not a size: write one such as 256MiB", c.FileSize)
+	}
+	return int64(size), nil
+}
+
+// write makes the snapshot, and prints what is in it.
+func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source) error {
+	fileBytes, err := c.fileBytes()
+	if err != nil {
+		return err
+	}
 	folder, err := disk.OS(string(c.Folder))
 	if err != nil {
 		return err
 	}
 	progress, stop := showProgress()
-	manifest, err := snapshot.Export{Origin: origin, Folder: folder, Tables: c.Table, FileBytes: int64(fileBytes), Progress: progress}.Run(ctx)
+	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress}.Run(ctx)
 	if stop(); err != nil {
 		return err
 	}

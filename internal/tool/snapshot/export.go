@@ -20,9 +20,18 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
+// Source is what an export reads: a *client.Origin, or the folders of a cluster whose origin is gone.
+type Source interface {
+	Fingerprint() string
+	ClusterID() string
+	Partitions() int
+	Tables() []client.Table
+	List(context.Context, *freshetv1.ListRequest) (*freshetv1.ListResponse, error)
+}
+
 // Export says what to write.
 type Export struct {
-	Origin *client.Origin
+	Origin Source
 	Folder disk.FS
 	// Tables is empty for all.
 	Tables []string
@@ -59,7 +68,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	}); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Layout: layout, Cluster: e.Origin.Fingerprint(), Partitions: partitions}
+	manifest := &Manifest{Layout: layout, Cluster: e.cluster(), Partitions: partitions}
 	for _, table := range tables {
 		manifest.Tables = append(manifest.Tables, table.Name)
 		for p := range partitions {
@@ -67,6 +76,14 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	return manifest, manifest.write(e.Folder)
+}
+
+// cluster includes the id, so that an export never goes on from files of an earlier cluster of the same name.
+func (e Export) cluster() string {
+	if id := e.Origin.ClusterID(); id != "" {
+		return e.Origin.Fingerprint() + ", id " + id
+	}
+	return e.Origin.Fingerprint()
 }
 
 // exportSlice relies on a listing's order: each piece says where the next begins.
@@ -101,7 +118,7 @@ func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
 	defer file.Close()
 	size, err := file.Size()
 	header, unreadable := safetensors.Read(file, size)
-	if err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece)); err == nil && piece.Cluster != e.Origin.Fingerprint() {
+	if err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece)); err == nil && piece.Cluster != e.cluster() {
 		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
 	}
 	if err == nil && piece.From != from { // The rows in a gap would pass for deleted.
@@ -114,7 +131,7 @@ func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
 }
 
 func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint64, share float64) (Piece, error) {
-	piece := Piece{Cluster: e.Origin.Fingerprint(), File: name, Table: s.table.Name, From: from, Next: from}
+	piece := Piece{Cluster: e.cluster(), File: name, Table: s.table.Name, From: from, Next: from}
 	var pages []*freshetv1.ListResponse
 	for len(pages) == 0 || piece.Next != 0 && piece.Bytes < e.FileBytes {
 		page, err := patiently(ctx, e.Origin.List, &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: piece.Next})
