@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -66,35 +67,51 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 
 // Override has the given groups, or all, go on with the origin nodes that are up,
 // if they are without a leader. Acknowledged rows that only other nodes hold are
-// lost. It returns what was done, by group.
+// lost. A group that a region is ahead of, as after a restore from a backup, replaces
+// that region's rows by its own. It returns what was done, by group.
 func Override(ctx context.Context, origins []string, groups []int, options ...grpc.DialOption) (map[int][]string, error) {
 	cluster, err := describeOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return nil, err
 	}
-	request := &freshetv1.OverrideRequest{AcceptDataLoss: true}
 	claims, err := askOrigins(ctx, cluster, options, leadersOf)
-	for group := range cluster.Groups {
-		// A node that is cut off from a healthy group would otherwise go on alone, and prevail.
-		led := slices.ContainsFunc(claims, func(c *freshetv1.WatchLeadersResponse) bool { return c.GetTerms()[group] != 0 })
-		if !led && (len(groups) == 0 || slices.Contains(groups, int(group))) {
-			request.Groups = append(request.Groups, group)
-		}
-	}
-	if err != nil || len(request.Groups) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.OverrideResponse, error) {
-		return freshetv1.NewMembershipServiceClient(node).Override(ctx, request)
-	})
-	outcomes := map[int][]string{}
-	for i, answer := range answers {
-		for group, outcome := range answer.GetOutcomes() {
-			outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
+	var led, leaderless []uint32
+	for group := range cluster.Groups {
+		switch {
+		case len(groups) > 0 && !slices.Contains(groups, int(group)):
+		case slices.ContainsFunc(claims, func(c *freshetv1.WatchLeadersResponse) bool { return c.GetTerms()[group] != 0 }):
+			led = append(led, group) // a node that is cut off from a healthy group would go on alone, and prevail
+		default:
+			leaderless = append(leaderless, group)
 		}
 	}
+	outcomes := map[int][]string{}
+	ask := func(call overrideCall, groups []uint32) error {
+		if len(groups) == 0 {
+			return nil
+		}
+		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.OverrideResponse, error) {
+			answer, err := call(freshetv1.NewMembershipServiceClient(node), ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: groups})
+			if status.Code(err) == codes.Unimplemented { // AcceptLoss, on an older release
+				return nil, nil
+			}
+			return answer, err
+		})
+		for i, answer := range answers {
+			for group, outcome := range answer.GetOutcomes() {
+				outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
+			}
+		}
+		return err
+	}
+	err = cmp.Or(ask(freshetv1.MembershipServiceClient.Override, leaderless), ask(freshetv1.MembershipServiceClient.AcceptLoss, led))
 	return outcomes, err
 }
+
+type overrideCall func(freshetv1.MembershipServiceClient, context.Context, *freshetv1.OverrideRequest, ...grpc.CallOption) (*freshetv1.OverrideResponse, error)
 
 func leadersOf(ctx context.Context, node *grpc.ClientConn) (*freshetv1.WatchLeadersResponse, error) {
 	stream, err := freshetv1.NewPublishServiceClient(node).WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})

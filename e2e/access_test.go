@@ -84,6 +84,8 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.OperatorService/Verify", "operator"},
 			{origin, "v1.MembershipService/Replace", "operator"},
 			{origin, "v1.MembershipService/Override", "operator"},
+			{origin, "v1.MembershipService/AcceptLoss", "operator"},
+			{origin, "v1.MembershipService/Init", "operator"},
 			{origin, "v1.TableService/List", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
 			{origin, "v1.TableService/Explain", "monitor operator"},

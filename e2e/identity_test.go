@@ -227,6 +227,8 @@ func TestFoldersOfAnEarlierClusterAreKeptOut(t *testing.T) {
 		t.Errorf("the old cluster's reader got %v", rows)
 	}
 
+	c.stopAll(host)
+
 	// A relay and an origin node get their old folders too, while a host starts empty beside them.
 	c.restartOn(earlier, origin, relay)
 	c.restartOn(nil, other)
@@ -240,7 +242,7 @@ func TestFoldersOfAnEarlierClusterAreKeptOut(t *testing.T) {
 	defer reader.Close()
 	c.await(func() error { return newRanker(reader, trainer).step(c.ctx) })
 
-	c.stopAll(relay, host)
+	c.stopAll(relay)
 	for _, node := range []*local.Process{relay, host} {
 		if !maps.Equal(c.contents(node.Data), c.contents(earlier[node])) {
 			t.Errorf("the folder of %s was changed", node.Name)
@@ -346,4 +348,54 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 
 func (c cluster) salvage(snapshot string, folders ...string) ([]byte, error) {
 	return exec.CommandContext(c.ctx, binary, "salvage", snapshot, "--config", c.ConfigPath, "--data", strings.Join(folders, ",")).CombinedOutput()
+}
+
+func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	users := func(first uint64) (ids []uint64) {
+		for id := range uint64(100) { // enough for every group
+			ids = append(ids, first+id)
+		}
+		return ids
+	}
+	kept, lost, later := users(0), users(1000), users(2000)
+	c.publishUsers(trainer, 1, kept, nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, lost, nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
+
+	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`CRITICAL europe-relay-\d: holds publishes that the origin has lost.*freshet override`)
+	trainer.publisher = c.publisher("restarted")
+	c.publishUsers(trainer, 3, later, nil)
+	c.stopAll(c.Origins...)
+	c.startAll(c.Origins...)
+	c.awaitWhole()
+	c.awaitStatus(`(?s)holds publishes that the origin has lost, in groups 0, 1, 2`)
+	if output, err := c.command("verify"); err == nil {
+		t.Errorf("verify finds nothing wrong:\n%s", output)
+	}
+	rows := c.awaitUsers(host, slices.Concat(lost, later))
+	for i := range lost {
+		if rows.Value(i) == nil || rows.Value(len(lost)+i) != nil {
+			t.Fatalf("the region was fed: user %d is %x, and user %d is %x", lost[i], rows.Value(i), later[i], rows.Value(len(lost)+i))
+		}
+	}
+
+	c.mustCommand("override", "--accept-data-loss")
+	all := slices.Concat(lost, kept, later)
+	c.await(func() error {
+		rows := c.awaitUsers(host, all)
+		for i, id := range all {
+			if found := rows.Value(i) != nil; found == (i < len(lost)) {
+				return fmt.Errorf("for user %d, found is %v", id, found)
+			}
+		}
+		return nil
+	})
+	c.awaitStatus("All is well")
 }

@@ -39,7 +39,7 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 type overrideCommand struct {
 	originFlags
 	AcceptDataLoss bool  `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
-	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader."`
+	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, or behind a region."`
 }
 
 func (*overrideCommand) Help() string {
@@ -58,7 +58,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
-		return errors.New("nothing was overridden: each group has a leader, can elect one, or has no member left; see `freshet status`")
+		return errors.New("nothing was overridden: no group is behind a region, and each has a leader, can elect one, or has no member left; see `freshet status`")
 	}
 	return err
 }

@@ -416,11 +416,13 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2*.freshet.v1.OverrideResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd9\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa2\x02\n" +
 	"\x11MembershipService\x129\n" +
 	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
 	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12E\n" +
-	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
+	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12G\n" +
+	"\n" +
+	"AcceptLoss\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
 	file_freshet_v1_membership_proto_rawDescOnce sync.Once
@@ -451,11 +453,13 @@ var file_freshet_v1_membership_proto_depIdxs = []int32{
 	0, // 2: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
 	2, // 3: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
 	5, // 4: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	1, // 5: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
-	3, // 6: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	6, // 7: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	5, // 5: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.OverrideRequest
+	1, // 6: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	3, // 7: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	6, // 8: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	6, // 9: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.OverrideResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	MembershipService_Init_FullMethodName     = "/freshet.v1.MembershipService/Init"
-	MembershipService_Replace_FullMethodName  = "/freshet.v1.MembershipService/Replace"
-	MembershipService_Override_FullMethodName = "/freshet.v1.MembershipService/Override"
+	MembershipService_Init_FullMethodName       = "/freshet.v1.MembershipService/Init"
+	MembershipService_Replace_FullMethodName    = "/freshet.v1.MembershipService/Replace"
+	MembershipService_Override_FullMethodName   = "/freshet.v1.MembershipService/Override"
+	MembershipService_AcceptLoss_FullMethodName = "/freshet.v1.MembershipService/AcceptLoss"
 )
 
 // MembershipServiceClient is the client API for MembershipService service.
@@ -42,6 +43,10 @@ type MembershipServiceClient interface {
 	// Override has groups that are without a leader go on with the nodes that are
 	// up. Acknowledged rows that only the other nodes hold are lost for good.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error)
+	// AcceptLoss is Override for the groups that this node leads, and that feed some
+	// region no rows because it holds publishes which they have lost, as after a
+	// restore from a backup. The group's rows then replace the region's.
+	AcceptLoss(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error)
 }
 
 type membershipServiceClient struct {
@@ -82,6 +87,16 @@ func (c *membershipServiceClient) Override(ctx context.Context, in *OverrideRequ
 	return out, nil
 }
 
+func (c *membershipServiceClient) AcceptLoss(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OverrideResponse)
+	err := c.cc.Invoke(ctx, MembershipService_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServiceServer is the server API for MembershipService service.
 // All implementations must embed UnimplementedMembershipServiceServer
 // for forward compatibility.
@@ -100,6 +115,10 @@ type MembershipServiceServer interface {
 	// Override has groups that are without a leader go on with the nodes that are
 	// up. Acknowledged rows that only the other nodes hold are lost for good.
 	Override(context.Context, *OverrideRequest) (*OverrideResponse, error)
+	// AcceptLoss is Override for the groups that this node leads, and that feed some
+	// region no rows because it holds publishes which they have lost, as after a
+	// restore from a backup. The group's rows then replace the region's.
+	AcceptLoss(context.Context, *OverrideRequest) (*OverrideResponse, error)
 	mustEmbedUnimplementedMembershipServiceServer()
 }
 
@@ -118,6 +137,9 @@ func (UnimplementedMembershipServiceServer) Replace(context.Context, *ReplaceReq
 }
 func (UnimplementedMembershipServiceServer) Override(context.Context, *OverrideRequest) (*OverrideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
+}
+func (UnimplementedMembershipServiceServer) AcceptLoss(context.Context, *OverrideRequest) (*OverrideResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedMembershipServiceServer) mustEmbedUnimplementedMembershipServiceServer() {}
 func (UnimplementedMembershipServiceServer) testEmbeddedByValue()                           {}
@@ -194,6 +216,24 @@ func _MembershipService_Override_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipService_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverrideRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServiceServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipService_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServiceServer).AcceptLoss(ctx, req.(*OverrideRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MembershipService_ServiceDesc is the grpc.ServiceDesc for MembershipService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -212,6 +252,10 @@ var MembershipService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Override",
 			Handler:    _MembershipService_Override_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _MembershipService_AcceptLoss_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -78,6 +78,8 @@ type Options struct {
 
 	// Regions, on an origin, lists the sites that it has a link to.
 	Regions []string
+	// Admit, on an origin, may refuse a subscription. It is called under the copy's lock.
+	Admit func(now time.Duration, s Subscription) bool
 	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
 	Relays func(partition.ID) []string
 	// NoRefill, on a relay, has it take no rows from hosts, at the price of fetching lost rows from afar.

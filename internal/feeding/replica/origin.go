@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
@@ -100,18 +101,30 @@ func (c *Copy) SetLeading(leading bool) {
 	}
 }
 
+// Subscription is a relay's request to be fed, as Options.Admit sees it.
+type Subscription struct {
+	Relay     string
+	Partition partition.ID
+	// Frontier is the relay's, Marked the version of its newest mark, and Own this copy's frontier.
+	Frontier, Marked, Own row.Version
+}
+
 // isBehind reports whether a subscriber knows of versions that this origin copy lacks.
 // Either the copy has been deposed, or the origin has lost those versions. In the second case
 // the region would take new rows for old ones, and our marks for proof that it lacks
-// nothing. So it gets no session, and goes stale, until our versions have passed its own.
+// nothing. So it gets no session, and goes stale, until an operator overrides. Package lineage tells the two apart.
 func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe) bool {
 	theirs, ours := row.Version(max(request.Frontier, request.Marked)), c.partition.Rows.Frontier
-	if c.options.Self.Role != Origin || theirs <= ours {
+	if c.options.Self.Role != Origin {
+		return false
+	}
+	s := Subscription{Relay: peer.remote.Name, Partition: c.id, Frontier: row.Version(request.Frontier), Marked: row.Version(request.Marked), Own: ours}
+	if admitted := c.options.Admit == nil || c.options.Admit(now, s); admitted && theirs <= ours {
 		return false
 	}
 	if now-c.asOf() < lagging && now >= c.nextComplaint {
 		c.nextComplaint = now + time.Minute
-		c.log.Warn("a region is ahead of this leader, and is not fed; if that lasts, see docs/origin.md on overriding",
+		c.log.Warn("a region has versions that this leader lacks, and is not fed; if that lasts, see `freshet status`",
 			"relay", peer.remote.Name, "theirs", theirs.Time(), "ours", ours.Time())
 	}
 	return true

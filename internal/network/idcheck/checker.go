@@ -187,6 +187,9 @@ func (g Greeting) Meet(peer replica.Identity, theirs clusterid.Claim) (valid con
 		return nil, mismatch(peer.Name, own, theirs.ID)
 	}
 	delete(c.refused, peer.Name)
+	if g.Claim.Standing == clusterid.Foreign || theirs.Standing == clusterid.Foreign {
+		return nil, fmt.Errorf("%q and this node are both left from a cluster that is no longer the one running; see `freshet status`", peer.Name)
+	}
 	if own == clusterid.Legacy || theirs.ID == clusterid.Legacy {
 		// A Legacy node learns an upgraded cluster's id only from a greeting, so any change calls for another.
 		return g.unchanged, nil

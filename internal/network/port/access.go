@@ -47,11 +47,12 @@ var access = map[string]roles{
 	"/freshet.v1.TableService/Drop":    operators,
 	"/freshet.v1.TableService/Explain": watchers,
 
-	"/freshet.v1.OperatorService/Status":     watchers,
-	"/freshet.v1.OperatorService/Verify":     operators,
-	"/freshet.v1.MembershipService/Init":     operators,
-	"/freshet.v1.MembershipService/Replace":  operators,
-	"/freshet.v1.MembershipService/Override": operators,
+	"/freshet.v1.OperatorService/Status":       watchers,
+	"/freshet.v1.OperatorService/Verify":       operators,
+	"/freshet.v1.MembershipService/Init":       operators,
+	"/freshet.v1.MembershipService/Replace":    operators,
+	"/freshet.v1.MembershipService/AcceptLoss": operators,
+	"/freshet.v1.MembershipService/Override":   operators,
 
 	"/freshet.report.v1.CatalogService/Catalog": origins,
 

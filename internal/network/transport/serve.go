@@ -19,6 +19,7 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 	return func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
 		from := query.Get("from")
+		otherCluster := checkClusterID(t.options.ClusterID(), r.Header)
 		var problem string
 		switch impostor := t.vouch(trust.Caller(r.TLS), from); {
 		case impostor != nil:
@@ -28,8 +29,8 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 		case query.Get("cluster") != t.options.Cluster || query.Get("to") != t.options.Name:
 			problem = fmt.Sprintf("this is %s of %s, not %s of %s: check origin.nodes",
 				t.options.Name, t.options.Cluster, query.Get("to"), query.Get("cluster"))
-		case !t.options.ClusterID().Matches(clusterIDIn(r.Header)):
-			problem = otherCluster(t.options.ClusterID(), clusterIDIn(r.Header))
+		case otherCluster != "":
+			problem = otherCluster
 		case t.peer(from) == nil:
 			problem = fmt.Sprintf("%q is not in this node's origin.nodes: add it to every copy of the configuration", from)
 		case !t.enter():

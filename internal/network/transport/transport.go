@@ -212,18 +212,24 @@ func awaitUpgrade(reader *bufio.Reader, request *http.Request, own clusterid.ID)
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // the status will do without it
 		return refusal(response.Status + ": " + strings.TrimSpace(string(text)))
 	}
-	if theirs := clusterIDIn(response.Header); !own.Matches(theirs) {
-		return refusal(otherCluster(theirs, own))
+	if problem := checkClusterID(own, response.Header); problem != "" {
+		return refusal(problem)
 	}
 	return nil
 }
 
-func clusterIDIn(header http.Header) clusterid.ID {
-	return cmp.Or(clusterid.ID(header.Get(clusterIDHeader)), clusterid.Legacy)
-}
-
-func otherCluster(answering, calling clusterid.ID) string {
-	return fmt.Sprintf("that node's folder belongs to %s, and the caller's to %s: see `freshet status`", answering.Describe(), calling.Describe())
+// checkClusterID returns why a node must not talk to the one that sent a header, or "".
+func checkClusterID(own clusterid.ID, header http.Header) (problem string) {
+	switch theirs := clusterid.ID(header.Get(clusterIDHeader)); {
+	case theirs == clusterid.None && own == clusterid.Legacy:
+		return "" // an upgrade is under way
+	case theirs == clusterid.None:
+		// Such a release skips the entries that it does not know, and could then lead with other rows.
+		return "one of the two runs a release without cluster ids, and this cluster has passed that: upgrade it"
+	case !own.Matches(theirs):
+		return fmt.Sprintf("one of the two belongs to %s, and the other to %s: see `freshet status`", own.Describe(), theirs.Describe())
+	}
+	return ""
 }
 
 // watch closes a connection when ctx ends or it stalls.

@@ -80,7 +80,7 @@ func (o *origin) enrol(folder disk.FS, id clusterid.ID) {
 // It can still be asked how it is.
 func (o *origin) refuse(method string) error {
 	acts := strings.HasPrefix(method, "/freshet.v1.PublishService/") || strings.HasPrefix(method, "/freshet.v1.TableService/") ||
-		method == freshetv1.MembershipService_Replace_FullMethodName || method == freshetv1.MembershipService_Override_FullMethodName
+		strings.HasPrefix(method, "/freshet.v1.MembershipService/") && method != freshetv1.MembershipService_Init_FullMethodName
 	if err := o.cluster.Trouble(); err != nil && acts {
 		return o.notReady(err)
 	}
@@ -192,6 +192,18 @@ func (e *enrolment) step(ctx context.Context) error {
 		e.checker.SetStanding(clusterid.Foreign)
 	}
 	return e.finishFounding()
+}
+
+// checkUpgraded returns a gRPC status if some member runs a release without ids. That release skips
+// the entries that it does not know, such as an override's. Once there is an id, no such member is let in.
+func (e *enrolment) checkUpgraded(ctx context.Context) error {
+	if e.checker.ID() != clusterid.Legacy {
+		return nil
+	}
+	if outdated := e.survey(ctx).outdated; len(outdated) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "first upgrade or stop %s: the release there would not follow an override", strings.Join(outdated, " and "))
+	}
+	return nil
 }
 
 // maker names the one node that may make an id.

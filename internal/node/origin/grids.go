@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -41,7 +42,8 @@ func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
 	if rows.Bulk && slices.ContainsFunc(cluster.Tables, isSteered) {
 		flags |= ledger.Bulk
 	}
-	if flags == 0 {
+	// Until the cluster has an id, some member may run a release that would skip a flagged entry.
+	if flags == 0 || o.cluster.ID() == clusterid.Legacy {
 		return entry
 	}
 	return ledger.WithFlags(entry, flags)

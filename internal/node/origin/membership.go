@@ -47,9 +47,9 @@ func (o *origin) seats(node string) bool {
 }
 
 // Override is part of the MembershipService.
-func (o *origin) Override(_ context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
-	if !request.AcceptDataLoss {
-		return nil, invalid(errors.New("accept_data_loss: an override can lose acknowledged rows: set it to go ahead"))
+func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
+	if err := o.checkOverride(ctx, request); err != nil {
+		return nil, err
 	}
 	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {

@@ -46,6 +46,9 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting,
 			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
 		}
+		if s.Leading {
+			g.RelaysAhead = o.ledgers[s.Group].Lineage().Ahead(clock.Now())
+		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")
 		}

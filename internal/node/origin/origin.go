@@ -131,9 +131,11 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	options := cluster.Replica(replica.Origin, cluster.Origin.Site, self)
 	options.Regions, options.Log = cluster.RegionNames(), log
 	o := &origin{
-		self: options.Self, shape: cluster.Shape(), replica: replica.New(options),
+		self: options.Self, shape: cluster.Shape(),
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
+	options.Admit = o.admit
+	o.replica = replica.New(options)
 	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.steering = newSteering(o)

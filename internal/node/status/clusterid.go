@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 var (
 	noCluster    = problem{"no_cluster", critical}
+	originBehind = problem{"origin_behind", critical}
 	otherCluster = problem{"other_cluster", critical}
 )
 
@@ -100,6 +102,27 @@ func (m *merger) warnOfRefusedPeers(relays []config.Node) {
 			most.Count, idcheck.Remedy)
 	case most.GetCount() == 1 && !named:
 		m.warn(otherCluster, most.Example, "has a data folder of another cluster of this name, and is not fed: %s", idcheck.Remedy)
+	}
+}
+
+// warnOfRelaysAhead names the relays that are of the right cluster, but have followed a log that the origin has lost.
+func (m *merger) warnOfRelaysAhead() {
+	groups := map[string][]uint32{} // by relay
+	for _, origin := range m.origins {
+		for _, g := range origin.Groups {
+			for _, relay := range g.RelaysAhead {
+				groups[relay] = append(groups[relay], g.Group)
+			}
+		}
+	}
+	for _, relay := range slices.Sorted(maps.Keys(groups)) {
+		var numbers []string
+		for _, number := range slices.Compact(slices.Sorted(slices.Values(groups[relay]))) {
+			numbers = append(numbers, fmt.Sprint(number))
+		}
+		m.warn(originBehind, relay, "holds publishes that the origin has lost, in groups %s, and is not fed. "+
+			"If the origin is on old folders, restart it on the newest. If those are gone, `freshet salvage` can save the region's rows, "+
+			"and `freshet override --accept-data-loss` replaces them by the origin's", strings.Join(numbers, ", "))
 	}
 }
 

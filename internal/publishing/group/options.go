@@ -106,6 +106,8 @@ type Machine interface {
 	// Apply takes a committed entry. Its results go to the proposer, and must be
 	// the same on every member.
 	Apply(now time.Duration, entry []byte) (uint64, error)
+	// BeginTerm takes the empty entry with which a leader begins. It may be called at other places too, but alike on every member.
+	BeginTerm()
 	// Confirm says that all that was committed before asOf has been applied.
 	Confirm(asOf time.Duration)
 	SetLeading(leading bool)

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -34,12 +35,13 @@ type summary struct {
 	Version row.Version
 	Writers []writer
 	Catalog *catalog.Catalog
+	Gaps    []lineage.Gap      `json:",omitempty"`
 	Grids   []precision.Record `json:",omitempty"`
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
-	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), Grids: l.Grids()}
+	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), Gaps: l.lineage.Gaps(), Grids: l.Grids()}
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies}
 }
 
@@ -82,6 +84,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.version = saved.Version
+	l.lineage.Reset(saved.Gaps)
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.record(saved.Catalog)

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 )
 
@@ -39,6 +40,7 @@ type Ledger struct {
 	version row.Version
 	writers *writers
 	catalog atomic.Pointer[catalog.Catalog]
+	lineage lineage.Lineage
 	leading bool
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
@@ -93,6 +95,7 @@ func (l *Ledger) Drop() {
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
+	l.lineage.Reset(nil)
 	l.grids.Store(nil)
 	l.sampler.SetCurrent(l.group, false)
 	l.incarnation++
@@ -161,7 +164,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		l.removeUnchanged(version)
 	}
 	if version == next {
-		l.version = next
+		l.issue(next)
 		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])
@@ -170,12 +173,23 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	return version, nil
 }
 
+func (l *Ledger) issue(version row.Version) {
+	l.version = version
+	l.lineage.Issue(version)
+}
+
+// BeginTerm is part of group.Machine.
+func (l *Ledger) BeginTerm() { l.lineage.BeginTerm(l.version) }
+
+// Lineage may be used off the lane.
+func (l *Ledger) Lineage() *lineage.Lineage { return &l.lineage }
+
 func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	p, err := parsePublish(body)
 	if err != nil || !p.Table.Valid() {
 		return 0, errMalformed
 	}
-	l.version = l.version.Next(time.Unix(p.Second, 0))
+	l.issue(l.version.Next(time.Unix(p.Second, 0)))
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)
 	}
@@ -213,6 +227,7 @@ func (l *Ledger) clearWrites() {
 // Confirm is part of group.Machine.
 func (l *Ledger) Confirm(asOf time.Duration) {
 	l.exact = true
+	l.lineage.Confirm(l.version, asOf)
 	l.sampler.SetCurrent(l.group, true)
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)

@@ -22,5 +22,6 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	for _, held := range l.copies {
 		held.CommitOverride(l.version)
 	}
+	l.lineage.Reset(nil) // not before: a region must meet only the new era
 	return uint64(l.version), nil
 }

@@ -719,7 +719,9 @@ type Group struct {
 	// Whether the members' rows differ with no majority.
 	Disputed bool `protobuf:"varint,7,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Either of those in words, for as long as an operator should be told.
-	Divergence    string `protobuf:"bytes,8,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	Divergence string `protobuf:"bytes,8,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// The relays that this leader does not feed, because they hold publishes that it has lost.
+	RelaysAhead   []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *Group) GetDivergence() string {
 		return x.Divergence
 	}
 	return ""
+}
+
+func (x *Group) GetRelaysAhead() []string {
+	if x != nil {
+		return x.RelaysAhead
+	}
+	return nil
 }
 
 // Sender is what origin nodes and relays both report.
@@ -1464,7 +1473,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xe1\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x84\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1475,7 +1484,8 @@ const file_report_proto_rawDesc = "" +
 	"\bdisputed\x18\a \x01(\bR\bdisputed\x12\x1e\n" +
 	"\n" +
 	"divergence\x18\b \x01(\tR\n" +
-	"divergence\"\x81\x01\n" +
+	"divergence\x12!\n" +
+	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\"\x81\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +

@@ -1,0 +1,45 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
+)
+
+// admit keeps out a relay that holds publishes which this origin has lost.
+func (o *origin) admit(now time.Duration, s replica.Subscription) bool {
+	record := o.ledgers[s.Partition.Group(o.shape.Groups)].Lineage()
+	return record.Admit(now, lineage.Subscriber{Relay: s.Relay, Partition: s.Partition}, lineage.Position{Frontier: s.Frontier, Marked: s.Marked}, s.Own)
+}
+
+// AcceptLoss is part of the MembershipService.
+func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
+	if err := o.checkOverride(ctx, request); err != nil {
+		return nil, err
+	}
+	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for number := range node.Terms() {
+			ahead := o.ledgers[number].Lineage().Ahead(now)
+			if len(ahead) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
+				node.RecordOverride(int(number))
+				response.Outcomes[number] = "goes on from its own rows, which replace the newer ones of " + strings.Join(ahead, ", ")
+			}
+		}
+	})
+	return response, nil
+}
+
+func (o *origin) checkOverride(ctx context.Context, request *freshetv1.OverrideRequest) error {
+	if !request.AcceptDataLoss {
+		return invalid(errors.New("accept_data_loss: an override can lose acknowledged rows: set it to go ahead"))
+	}
+	return o.enrolment.checkUpgraded(ctx)
+}
