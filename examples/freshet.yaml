@@ -1,5 +1,6 @@
 # A training site and two regions. Give every origin node and relay a copy.
 # Budgets and weights can be edited, and tables added, while the nodes run.
+# Once the origin nodes are running for the first time, run `freshet init` with it.
 cluster: ranking
 
 staleness:

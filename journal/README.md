@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An override stamps every row again](after-an-override.md)
 - [A relay takes a host's rows only on the origin's word](checking-a-refill.md)
 - [A drop is one fact, and each session begins with it](dropping-a-table.md)
+- [A cluster's id, and an origin that is behind its regions](a-clusters-id.md)
 - [The origin records each table's shape](the-catalog.md)
 - [What a receiver can make its sender keep](trust-flows-down.md)
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)

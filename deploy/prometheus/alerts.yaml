@@ -90,6 +90,14 @@ groups:
           summary: "The members of group {{ $labels.group }} hold different rows, and there is no majority."
           runbook: docs/runbook.md#freshetmembersdiffer
 
+      - alert: FreshetWrongFolder
+        expr: freshet_wrong_folder == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The data folder of {{ $labels.instance }} is empty, old, or another cluster's."
+          runbook: docs/runbook.md#freshetwrongfolder
+
       # Freshet counts an idle trainer as fresh, so nothing else would tell.
       - alert: FreshetNothingPublished
         expr: sum by (site) (rate(freshet_published_rows_total[5m])) == 0

@@ -163,6 +163,20 @@ tests:
               summary: "The members of group 0 hold different rows, and there is no majority."
               runbook: docs/runbook.md#freshetmembersdiffer
 
+  - name: an origin node rejoins from an empty folder, and later starts on another cluster's
+    interval: 1m
+    input_series:
+      - {series: 'freshet_wrong_folder{site="training", instance="o1"}', values: 1 0 1 1 1}
+    alert_rule_test:
+      - {alertname: FreshetWrongFolder, eval_time: 2m}
+      - alertname: FreshetWrongFolder
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training, instance: o1}
+            exp_annotations:
+              summary: "The data folder of o1 is empty, old, or another cluster's."
+              runbook: docs/runbook.md#freshetwrongfolder
+
   - name: the trainer stops; an origin node that leads nothing is no matter
     interval: 1m
     input_series:

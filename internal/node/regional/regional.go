@@ -74,6 +74,7 @@ func Open(options Options) (*Node, error) {
 	}, log)
 	n.Exchange.Cluster = n.Cluster
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
+	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Claim().Standing == clusterid.Foreign }))
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
 }

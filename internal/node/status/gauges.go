@@ -1,11 +1,13 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
 // These gauges are there for deploy/prometheus/alerts.yaml. Each rests on what
@@ -32,8 +34,18 @@ func (n Node) Gauges(target, bound time.Duration, ready func() error) []promethe
 	}
 }
 
-// Gauges returns, for each region, how many of its relays the origin node hears.
+// WrongFolderGauge is shown by nodes of every role, which differ in what makes a folder wrong.
+func WrongFolderGauge(wrong func() bool) prometheus.Collector {
+	return gaugeOf("wrong_folder", "1 if the node's folder is another cluster's, or if an origin node's is empty or behind a region.",
+		nil, func() float64 { return oneIf(wrong()) })
+}
+
+// Gauges returns whether the origin node's folder is wrong and, for each region, how many of its relays it hears.
 func (o *Origin) Gauges() (gauges []prometheus.Collector) {
+	behind := func(g *report.Group) bool { return len(g.RelaysAhead) > 0 }
+	gauges = append(gauges, WrongFolderGauge(func() bool {
+		return o.node.Exchange.Cluster.Trouble() != nil || slices.ContainsFunc(o.options.Groups(), behind)
+	}))
 	for _, region := range o.options.Config().Regions {
 		gauges = append(gauges, gaugeOf("relays_heard", "The region's relays whose reports reach this node.",
 			prometheus.Labels{"region": region.Name}, func() float64 {

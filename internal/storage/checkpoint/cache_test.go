@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -186,5 +187,26 @@ func TestAFrontierIsSavedForATombstonesSake(t *testing.T) {
 	restarted := start(t, folder.Clone(), owner)
 	if first, second := restarted.SaveNext(3*target), restarted.SaveNext(9*target); !first || second {
 		t.Fatalf("want one save and no more, got %v and %v", first, second)
+	}
+}
+
+func TestRowsOfAnUnknownOrAnotherClusterAreNotLoaded(t *testing.T) {
+	folder := disk.NewMemory()
+	n := start(t, folder, owner)
+	n.write(1, rows)
+	n.SaveAll()
+
+	unsigned := folder.Clone()
+	if err := disk.RemoveClusterID(unsigned); err != nil {
+		t.Fatal(err)
+	}
+	version := start(t, unsigned, owner).version(t)
+	if names, _ := unsigned.List(); version != 0 || !slices.Contains(names, asidePrefix+fileName(0)) {
+		t.Errorf("version %d was loaded, and the folder holds %v", version, names)
+	}
+
+	err := ReadPartition(folder, owner, clusterid.NewUpgraded([16]byte{2}), 0, readFirstByte)
+	if !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("reading the file as another cluster's gave %v", err)
 	}
 }

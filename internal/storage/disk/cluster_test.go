@@ -1,0 +1,34 @@
+package disk
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/clusterid"
+)
+
+func TestAFolderWithDataNeverPassesForEmptyOrOld(t *testing.T) {
+	id, other := clusterid.New([16]byte{1}), clusterid.New([16]byte{2})
+	marker := markerPrefix + string(id)
+	folder := NewMemory()
+	check(Sign(folder, owner))
+	check(WriteClusterID(folder, id))
+	check(replace(folder, "rows-1", "data"))
+	for name, test := range map[string]struct {
+		spoil func(*Memory) error
+		known bool
+	}{
+		"no identity":        {func(m *Memory) error { return m.Remove(IdentityFile) }, true},
+		"a damaged identity": {func(m *Memory) error { m.FlipBit(IdentityFile, 9); return nil }, true},
+		"no marker":          {func(m *Memory) error { return m.Remove(marker) }, true},
+		"neither":            {func(m *Memory) error { return errors.Join(m.Remove(marker), m.Remove(IdentityFile)) }, false},
+		"two clusters":       {func(m *Memory) error { return WriteNote(m, markerPrefix+string(other), "") }, false},
+	} {
+		spoiled := folder.Clone()
+		check(test.spoil(spoiled))
+		got, err := ReadClusterID(spoiled, "rows-")
+		if test.known && (got != id || err != nil) || !test.known && !errors.Is(err, ErrUnknownCluster) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
