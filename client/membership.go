@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -88,30 +89,41 @@ func Override(ctx context.Context, origins []string, groups []int, options ...gr
 			leaderless = append(leaderless, group)
 		}
 	}
+	answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*map[uint32]string, error) {
+		done, err := overrideOn(ctx, freshetv1.NewMembershipServiceClient(node), leaderless, led)
+		return &done, err
+	})
 	outcomes := map[int][]string{}
-	ask := func(call overrideCall, groups []uint32) error {
-		if len(groups) == 0 {
-			return nil
+	for i, done := range answers {
+		if done == nil {
+			continue
 		}
-		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.OverrideResponse, error) {
-			answer, err := call(freshetv1.NewMembershipServiceClient(node), ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: groups})
-			if status.Code(err) == codes.Unimplemented { // AcceptLoss, on an older release
-				return nil, nil
-			}
-			return answer, err
-		})
-		for i, answer := range answers {
-			for group, outcome := range answer.GetOutcomes() {
-				outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
-			}
+		for group, outcome := range *done {
+			outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
 		}
-		return err
 	}
-	err = cmp.Or(ask(freshetv1.MembershipServiceClient.Override, leaderless), ask(freshetv1.MembershipServiceClient.AcceptLoss, led))
 	return outcomes, err
 }
 
-type overrideCall func(freshetv1.MembershipServiceClient, context.Context, *freshetv1.OverrideRequest, ...grpc.CallOption) (*freshetv1.OverrideResponse, error)
+// overrideOn has one node do its part, and returns what it did, by group.
+func overrideOn(ctx context.Context, node freshetv1.MembershipServiceClient, leaderless, led []uint32) (map[uint32]string, error) {
+	done := map[uint32]string{}
+	if len(leaderless) > 0 {
+		answer, err := node.Override(ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: leaderless})
+		if err != nil {
+			return done, err
+		}
+		maps.Copy(done, answer.Outcomes)
+	}
+	if len(led) > 0 {
+		answer, err := node.AcceptLoss(ctx, &freshetv1.AcceptLossRequest{AcceptDataLoss: true, Groups: led})
+		if err != nil && status.Code(err) != codes.Unimplemented { // an older release never stops for a loss
+			return done, err
+		}
+		maps.Copy(done, answer.GetOutcomes())
+	}
+	return done, nil
+}
 
 func leadersOf(ctx context.Context, node *grpc.ClientConn) (*freshetv1.WatchLeadersResponse, error) {
 	stream, err := freshetv1.NewPublishServiceClient(node).WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})

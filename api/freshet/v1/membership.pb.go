@@ -387,6 +387,105 @@ func (x *OverrideResponse) GetOutcomes() map[uint32]string {
 	return nil
 }
 
+type AcceptLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must be true.
+	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	// Empty means all.
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcceptLossRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+func (x *AcceptLossRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type AcceptLossResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What this node did, for each group in which it did something.
+	Outcomes      map[uint32]string `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossResponse) Reset() {
+	*x = AcceptLossResponse{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossResponse) ProtoMessage() {}
+
+func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcceptLossResponse) GetOutcomes() map[uint32]string {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 var File_freshet_v1_membership_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_membership_proto_rawDesc = "" +
@@ -416,13 +515,21 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2*.freshet.v1.OverrideResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa2\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"U\n" +
+	"\x11AcceptLossRequest\x12(\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x9b\x01\n" +
+	"\x12AcceptLossResponse\x12H\n" +
+	"\boutcomes\x18\x01 \x03(\v2,.freshet.v1.AcceptLossResponse.OutcomesEntryR\boutcomes\x1a;\n" +
+	"\rOutcomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa6\x02\n" +
 	"\x11MembershipService\x129\n" +
 	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
 	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12E\n" +
-	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12G\n" +
+	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12K\n" +
 	"\n" +
-	"AcceptLoss\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
+	"AcceptLoss\x12\x1d.freshet.v1.AcceptLossRequest\x1a\x1e.freshet.v1.AcceptLossResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
 	file_freshet_v1_membership_proto_rawDescOnce sync.Once
@@ -436,33 +543,37 @@ func file_freshet_v1_membership_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_membership_proto_rawDescData
 }
 
-var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_freshet_v1_membership_proto_goTypes = []any{
-	(*InitRequest)(nil),      // 0: freshet.v1.InitRequest
-	(*InitResponse)(nil),     // 1: freshet.v1.InitResponse
-	(*ReplaceRequest)(nil),   // 2: freshet.v1.ReplaceRequest
-	(*ReplaceResponse)(nil),  // 3: freshet.v1.ReplaceResponse
-	(*GroupReplacement)(nil), // 4: freshet.v1.GroupReplacement
-	(*OverrideRequest)(nil),  // 5: freshet.v1.OverrideRequest
-	(*OverrideResponse)(nil), // 6: freshet.v1.OverrideResponse
-	nil,                      // 7: freshet.v1.OverrideResponse.OutcomesEntry
+	(*InitRequest)(nil),        // 0: freshet.v1.InitRequest
+	(*InitResponse)(nil),       // 1: freshet.v1.InitResponse
+	(*ReplaceRequest)(nil),     // 2: freshet.v1.ReplaceRequest
+	(*ReplaceResponse)(nil),    // 3: freshet.v1.ReplaceResponse
+	(*GroupReplacement)(nil),   // 4: freshet.v1.GroupReplacement
+	(*OverrideRequest)(nil),    // 5: freshet.v1.OverrideRequest
+	(*OverrideResponse)(nil),   // 6: freshet.v1.OverrideResponse
+	(*AcceptLossRequest)(nil),  // 7: freshet.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil), // 8: freshet.v1.AcceptLossResponse
+	nil,                        // 9: freshet.v1.OverrideResponse.OutcomesEntry
+	nil,                        // 10: freshet.v1.AcceptLossResponse.OutcomesEntry
 }
 var file_freshet_v1_membership_proto_depIdxs = []int32{
-	4, // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
-	7, // 1: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
-	0, // 2: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
-	2, // 3: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
-	5, // 4: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	5, // 5: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.OverrideRequest
-	1, // 6: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
-	3, // 7: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	6, // 8: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	6, // 9: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.OverrideResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4,  // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
+	9,  // 1: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
+	10, // 2: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
+	0,  // 3: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
+	2,  // 4: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
+	5,  // 5: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
+	7,  // 6: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
+	1,  // 7: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	3,  // 8: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	6,  // 9: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	8,  // 10: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_membership_proto_init() }
@@ -476,7 +587,7 @@ func file_freshet_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_membership_proto_rawDesc), len(file_freshet_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

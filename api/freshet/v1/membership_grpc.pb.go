@@ -46,7 +46,7 @@ type MembershipServiceClient interface {
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a
 	// restore from a backup. The group's rows then replace the region's.
-	AcceptLoss(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error)
+	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 }
 
 type membershipServiceClient struct {
@@ -87,9 +87,9 @@ func (c *membershipServiceClient) Override(ctx context.Context, in *OverrideRequ
 	return out, nil
 }
 
-func (c *membershipServiceClient) AcceptLoss(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error) {
+func (c *membershipServiceClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(OverrideResponse)
+	out := new(AcceptLossResponse)
 	err := c.cc.Invoke(ctx, MembershipService_AcceptLoss_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ type MembershipServiceServer interface {
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a
 	// restore from a backup. The group's rows then replace the region's.
-	AcceptLoss(context.Context, *OverrideRequest) (*OverrideResponse, error)
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	mustEmbedUnimplementedMembershipServiceServer()
 }
 
@@ -138,7 +138,7 @@ func (UnimplementedMembershipServiceServer) Replace(context.Context, *ReplaceReq
 func (UnimplementedMembershipServiceServer) Override(context.Context, *OverrideRequest) (*OverrideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
 }
-func (UnimplementedMembershipServiceServer) AcceptLoss(context.Context, *OverrideRequest) (*OverrideResponse, error) {
+func (UnimplementedMembershipServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedMembershipServiceServer) mustEmbedUnimplementedMembershipServiceServer() {}
@@ -217,7 +217,7 @@ func _MembershipService_Override_Handler(srv interface{}, ctx context.Context, d
 }
 
 func _MembershipService_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(OverrideRequest)
+	in := new(AcceptLossRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -229,7 +229,7 @@ func _MembershipService_AcceptLoss_Handler(srv interface{}, ctx context.Context,
 		FullMethod: MembershipService_AcceptLoss_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MembershipServiceServer).AcceptLoss(ctx, req.(*OverrideRequest))
+		return srv.(MembershipServiceServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -20,11 +20,11 @@ func (o *origin) admit(now time.Duration, s replica.Subscription) bool {
 }
 
 // AcceptLoss is part of the MembershipService.
-func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
-	if err := o.checkOverride(ctx, request); err != nil {
+func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRequest) (*freshetv1.AcceptLossResponse, error) {
+	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
 		return nil, err
 	}
-	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
+	response := &freshetv1.AcceptLossResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range node.Terms() {
 			ahead := o.ledgers[number].Lineage().Ahead(now)
@@ -37,8 +37,8 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.OverrideRequ
 	return response, nil
 }
 
-func (o *origin) checkOverride(ctx context.Context, request *freshetv1.OverrideRequest) error {
-	if !request.AcceptDataLoss {
+func (o *origin) checkOverride(ctx context.Context, acceptDataLoss bool) error {
+	if !acceptDataLoss {
 		return invalid(errors.New("accept_data_loss: an override can lose acknowledged rows: set it to go ahead"))
 	}
 	return o.enrolment.checkUpgraded(ctx)

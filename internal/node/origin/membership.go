@@ -48,7 +48,7 @@ func (o *origin) seats(node string) bool {
 
 // Override is part of the MembershipService.
 func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
-	if err := o.checkOverride(ctx, request); err != nil {
+	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
 		return nil, err
 	}
 	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
