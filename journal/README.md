@@ -23,6 +23,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 - [The status page runs beside the cluster](the-status-page.md)
+- [Showing the error of rounding without the true weights](showing-the-rounding-error.md)
 - [Alerts that a region can raise alone](alerts.md)
 
 **The origin**

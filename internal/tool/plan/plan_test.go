@@ -103,7 +103,7 @@ func TestValidateRefusesNonsense(t *testing.T) {
 
 func near(got, want, share float64) bool { return math.Abs(got/want-1) <= share }
 
-// The figures are from "freshet-lab run direct" with each precision and share of the budget. Errors are in millionths.
+// The figures are from the lab's "direct", in the first trial of fixed steps. Errors are in millionths.
 func TestRoundedEstimatesAgreeWithTheLab(t *testing.T) {
 	for _, run := range []struct{ step, scale, mean, total float64 }{
 		{0, 1, 24.4, 77.5},
