@@ -184,17 +184,21 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 	}
 }
 
+// hello returns what opens a feed connection: a knock, and then under TLS the same without it.
+func (c cluster) hello(claim replica.Identity, knock bool) []byte {
+	claim.Cluster = c.fingerprint()
+	body, err := json.Marshal(map[string]any{
+		"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Cluster": clusterid.Claim{ID: c.id()},
+		"Node": claim, "Knock": knock,
+	})
+	c.must(err)
+	return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
+}
+
 // feeds reports whether a node opens a feed connection with a holder of credentials who makes a claim.
 func (c cluster) feeds(node *local.Process, folder string, claim replica.Identity) bool {
-	hello := func(knock bool) []byte {
-		claim.Cluster = c.fingerprint()
-		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock,
-			"Cluster": clusterid.Claim{ID: c.id()}})
-		c.must(err)
-		return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
-	}
-	connection := c.secure(node, folder, hello(true))
-	connection.Write(hello(false)) // the node may hang up first
+	connection := c.secure(node, folder, c.hello(claim, true))
+	connection.Write(c.hello(claim, false)) // the node may hang up first
 	var head [3]byte
 	if _, err := io.ReadFull(connection, head[:]); err != nil {
 		return false

@@ -161,6 +161,23 @@ func TestATableIsRecordedOnlyAsMostOriginNodesHaveIt(t *testing.T) {
 	c.checkShapes(c.shapes(c.Origins[0]))
 }
 
+func TestRowsFromBeforeTheCatalogKeepTheirShapeThroughAnUpgrade(t *testing.T) {
+	plan := smallest()
+	plan.NoInit = true
+	plan.Settings = strings.Replace(plan.Settings, "name: users, format: fp32, dimension: 4", "name: users, format: fp16, dimension: 8", 1)
+	c := start(t, plan)
+	folders := map[*local.Process]string{}
+	for _, node := range c.Processes() {
+		folders[node] = filepath.Join(foldersWithoutIDs, node.Name)
+	}
+	c.restartOn(folders, c.Processes()...)
+	rows := c.awaitUsers(c.Hosts[0], []uint64{5})
+	if want := client.Encode(nil, client.FP32, []float32{5, 1, 2, 3}); !slices.Equal(rows.Value(0), want) {
+		t.Errorf("user 5 is %x, want %x", rows.Value(0), want)
+	}
+	c.awaitTrouble(c.Origins, "but the origin recorded format fp32 and dimension 4")
+}
+
 func TestHostsTakeTheirBoundAndTheirRelaysFromTheOrigin(t *testing.T) {
 	plan := smallest()
 	plan.Settings += "\nstaleness: {target: 4s, bound: 8s}"

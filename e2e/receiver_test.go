@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -15,11 +14,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/clusterid"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/network/link"
-	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
@@ -33,15 +28,9 @@ type impostor struct {
 
 func (c cluster) impersonate(claim replica.Identity, credentials string, to *local.Process) impostor {
 	c.t.Helper()
-	claim.Cluster = c.fingerprint()
-	hello := func(knock bool) []byte {
-		body, err := json.Marshal(map[string]any{"Protocol": link.Protocol, "Cluster": clusterid.Claim{ID: c.id()}, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Node": claim, "Knock": knock})
-		c.must(err)
-		return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
-	}
-	i := impostor{cluster: c, connection: c.secure(to, credentials, hello(true))}
+	i := impostor{cluster: c, connection: c.secure(to, credentials, c.hello(claim, true))}
 	i.frames = bufio.NewReader(i.connection)
-	_, err := i.connection.Write(hello(false))
+	_, err := i.connection.Write(c.hello(claim, false))
 	c.must(err)
 	var head [3]byte
 	_, err = io.ReadFull(i.frames, head[:])
@@ -51,17 +40,12 @@ func (c cluster) impersonate(claim replica.Identity, credentials string, to *loc
 	return i
 }
 
-func (i impostor) send(frame *wire.Frame) {
-	i.t.Helper()
-	_, err := protodelim.MarshalTo(i.connection, frame)
-	i.must(err)
-}
-
 // subscribe sends a frame with a subscription added, and waits until the node has accepted or refused that.
 func (i impostor) subscribe(frame *wire.Frame, p uint32, request *wire.Subscribe) {
 	i.t.Helper()
 	frame.Messages = []*wire.Message{{Partition: p, Session: 1, Body: &wire.Message_Subscribe{Subscribe: request}}}
-	i.send(frame)
+	_, err := protodelim.MarshalTo(i.connection, frame)
+	i.must(err)
 	for answered := false; !answered; {
 		var answer wire.Frame
 		i.must(protodelim.UnmarshalFrom(i.frames, &answer))
