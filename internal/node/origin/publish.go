@@ -163,7 +163,7 @@ func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1
 	var toldGrids map[string]grid.Grid
 	var repeatAt time.Duration
 	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
-		terms := *o.terms.Load()
+		terms := maps.Clone(*o.terms.Load()) // all streams share the map
 		if o.steering.isReplaying() {
 			delete(terms, 0) // publishers would believe its old grids
 		}
