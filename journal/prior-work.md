@@ -14,7 +14,7 @@
 | A full model every 6 hours | no | In their figures six hours of updates touched 7.3% of rows, so most changes wait for the snapshot. That is the starvation that we must prevent. A full copy also takes our link for 40 minutes. Every change has a deadline instead, and the snapshot's other job, repair, is done by comparing digests. |
 | Quantise and prune on the way | no | Hosts serve published bits. Rounding is the trainer's business. |
 
-We keep it as `--policy top-k`, to measure against.
+We keep it as `--policy top-k`, to measure against, with [the interval and share that suit our link](a-fair-top-k.md).
 
 ## Ekko (WeChat, OSDI '22)
 
