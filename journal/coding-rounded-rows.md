@@ -80,6 +80,17 @@ With 26 tables of 32 weights and ten rows in a block, a row fell from 10.65 to 9
 | A key's prefix tells it only from the key before, and the receiver takes the first that matches | 1.0 bit a row, or 0.4% | A receiver would no longer notice that two rows match, and only the checksum would be left. |
 | Remember which weights moved last time. They are near a boundary, and likely to move back. | not measured | Both ends would need the same extra bits for every weight, through failovers. It helps only hot rows, which are the cheap ones. |
 
+## The size of a turn
+
+On half the budget at 256 MB, a partition's turn of 6 KB comes round only every 3 s. We guessed that smaller turns would be fresher. They were not: they put 2% more
+bytes into keys, versions and headers, and on a full link that costs more. These are single runs with `auto`, which chose 2^-9, at speed 1 with one region.
+They show minutes 9 to 13, when both were still improving slowly.
+
+| turn | mean s | worst s | `total_error` ×1e-6 | `weighted_error` ×1e-6 |
+|---|---|---|---|---|
+| **6 KB, as it was** | 1.02 | 227 | 35.4 | 105 |
+| 2.5 KB | 1.23 | 135 | 38.2 | 132 |
+
 ## Speed
 
 Nanoseconds for a row, as the best of nine runs taken alternately on a very busy machine. Differences under a tenth are noise.
