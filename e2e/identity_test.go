@@ -295,10 +295,7 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 	}
 	checkRows := func() {
 		t.Helper()
-		ids := make([]uint64, 100)
-		for id := range ids {
-			ids[id] = uint64(id)
-		}
+		ids := hundredUsers(0)
 		rows := c.awaitUsers(host, ids)
 		for id := range ids {
 			want := client.Encode(nil, client.FP32, []float32{float32(id), 1, 2, 3})
@@ -348,54 +345,4 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 
 func (c cluster) salvage(snapshot string, folders ...string) ([]byte, error) {
 	return exec.CommandContext(c.ctx, binary, "salvage", snapshot, "--config", c.ConfigPath, "--data", strings.Join(folders, ",")).CombinedOutput()
-}
-
-func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
-	c := start(t, smallest())
-	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
-	users := func(first uint64) (ids []uint64) {
-		for id := range uint64(100) { // enough for every group
-			ids = append(ids, first+id)
-		}
-		return ids
-	}
-	kept, lost, later := users(0), users(1000), users(2000)
-	c.publishUsers(trainer, 1, kept, nil)
-	backups := c.moveAway(c.Origins...)
-	c.restartOn(backups, c.Origins...)
-	c.publishUsers(trainer, 2, lost, nil)
-	c.awaitEqual(trainer)
-	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
-
-	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
-	c.restartOn(backups, c.Origins...)
-	c.awaitStatus(`CRITICAL europe-relay-\d: holds publishes that the origin has lost.*freshet override`)
-	trainer.publisher = c.publisher("restarted")
-	c.publishUsers(trainer, 3, later, nil)
-	c.stopAll(c.Origins...)
-	c.startAll(c.Origins...)
-	c.awaitWhole()
-	c.awaitStatus(`(?s)holds publishes that the origin has lost, in groups 0, 1, 2`)
-	if output, err := c.command("verify"); err == nil {
-		t.Errorf("verify finds nothing wrong:\n%s", output)
-	}
-	rows := c.awaitUsers(host, slices.Concat(lost, later))
-	for i := range lost {
-		if rows.Value(i) == nil || rows.Value(len(lost)+i) != nil {
-			t.Fatalf("the region was fed: user %d is %x, and user %d is %x", lost[i], rows.Value(i), later[i], rows.Value(len(lost)+i))
-		}
-	}
-
-	c.mustCommand("override", "--accept-data-loss")
-	all := slices.Concat(lost, kept, later)
-	c.await(func() error {
-		rows := c.awaitUsers(host, all)
-		for i, id := range all {
-			if found := rows.Value(i) != nil; found == (i < len(lost)) {
-				return fmt.Errorf("for user %d, found is %v", id, found)
-			}
-		}
-		return nil
-	})
-	c.awaitStatus("All is well")
 }

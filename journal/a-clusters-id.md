@@ -46,7 +46,13 @@ Versions follow the wall clock, so that lasted until the next publish.
 | A term beside each frontier, as in Raft's log matching | A restored group uses the same terms again. A random number for each term would work, but every checkpoint and message would have to carry it. |
 | **Record the gap in versions at each election** | Chosen. Sixteen bytes an election, and it needs nothing that a relay did not already say. |
 
-A restore begins with an election, so every lost version lies in such a gap, and a copy whose frontier or newest mark is inside one has followed another log.
+A restore begins with an election, so every lost version lies in such a gap, and a copy whose newest version is inside one has followed another log.
+
+At first only the origin checked. That left a hole: with the relays wiped as well, the origin meets nobody who is ahead, and the audit reaches the hosts, which have the last copy.
+So the newest eight gaps also travel down each feed, and a receiver checks itself.
+
+At first we also checked the frontier and the mark each by itself. But the first gap of a cluster begins at zero, so a bit that flipped from one to zero in a relay's frontier,
+which used to cost one comparison, would have locked that relay out. Only the higher of the two counts.
 
 It does not stop publishes, for the same reason as the second option. And it misses a copy that holds lost rows only above its frontier and has restarted since, which takes a backup
 younger than the region's lag. We thought of checking the highest version held, but a checkpoint from an older release can have a flipped version, which would then lock its region out.

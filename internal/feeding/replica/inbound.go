@@ -92,7 +92,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			return
 		}
 		in := c.inboundFrom(peer)
-		if in == nil || in.number != message.Session {
+		if in == nil || in.number != message.Session || !c.takeGaps(context.Now, in, message) {
 			return
 		}
 		if err := c.handleAsReceiver(in, context, incarnation, message); err != nil {

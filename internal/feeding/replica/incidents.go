@@ -19,6 +19,8 @@ type incidents struct {
 	// falseHost is the last that offered a refill rows that were never published.
 	falseHost string
 	falseAt   time.Duration
+	// inGapUntil is a little after a copy last found that it holds what the origin has lost.
+	inGapUntil time.Duration
 }
 
 func (i *incidents) noteRepair(now time.Duration) {
@@ -34,17 +36,27 @@ func (i *incidents) noteFalseRows(now time.Duration, host string) {
 	i.falseHost, i.falseAt = host, now
 }
 
+func (i *incidents) noteGap(now time.Duration) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.inGapUntil = now + 5*retryAfterGap
+}
+
 // Incidents says what a relay or host has lately come through and what to do about it, or returns nil.
 func (n *Node) Incidents(now time.Duration) error {
 	i := &n.incidents
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	var memory, refill error
+	var gap, memory, refill error
+	if i.inGapUntil != 0 && now < i.inGapUntil {
+		gap = errors.New("holds publishes that the origin has lost, and takes no more: restart the origin on its newest folders, " +
+			"or else `freshet salvage` this folder and then empty it")
+	}
 	if i.repairs > 0 && now-i.repairedAt < rememberIncidents {
 		memory = fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", i.repairs)
 	}
 	if i.falseHost != "" && now-i.falseAt < rememberIncidents {
 		refill = fmt.Errorf("refused rows from host %s that were never published: find out why that host had them, and start it on an empty folder", i.falseHost)
 	}
-	return errors.Join(memory, refill)
+	return errors.Join(gap, memory, refill)
 }

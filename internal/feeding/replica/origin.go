@@ -105,8 +105,8 @@ func (c *Copy) SetLeading(leading bool) {
 type Subscription struct {
 	Relay     string
 	Partition partition.ID
-	// Frontier is the relay's, Marked the version of its newest mark, and Own this copy's frontier.
-	Frontier, Marked, Own row.Version
+	// Theirs is the highest version that the relay has heard of, and Own is this copy's frontier.
+	Theirs, Own row.Version
 }
 
 // isBehind reports whether a subscriber knows of versions that this origin copy lacks.
@@ -118,7 +118,7 @@ func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe) 
 	if c.options.Self.Role != Origin {
 		return false
 	}
-	s := Subscription{Relay: peer.remote.Name, Partition: c.id, Frontier: row.Version(request.Frontier), Marked: row.Version(request.Marked), Own: ours}
+	s := Subscription{Relay: peer.remote.Name, Partition: c.id, Theirs: theirs, Own: ours}
 	if admitted := c.options.Admit == nil || c.options.Admit(now, s); admitted && theirs <= ours {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -40,6 +41,7 @@ type outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
+	gapsSent frontier.Gaps
 
 	// These are guarded by the peer's lock; see queue.go.
 	waiting [lanes]bool   // whether the session is in each lane's queue
@@ -207,6 +209,9 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 	}
 	for _, message := range messages[before:] {
 		out.address(message)
+	}
+	if len(messages) > before {
+		out.attachGaps(messages[before])
 	}
 	out.noteLateness(t.now)
 	if t.pace.Serving && c.restored {

@@ -282,6 +282,8 @@ type Message struct {
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Chosen by the receiver. Messages of an earlier session are ignored.
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	// From a sender, when they have changed: the newest gaps in the origin's log. See frontier.Gaps.
+	Gaps []uint64 `protobuf:"varint,40,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Subscribe
@@ -348,6 +350,13 @@ func (x *Message) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *Message) GetGaps() []uint64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -2337,10 +2346,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\x91\a\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xa5\a\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\x127\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
+	"\x04gaps\x18( \x03(\x04R\x04gaps\x127\n" +
 	"\tsubscribe\x18\x03 \x01(\v2\x17.freshet.wire.SubscribeH\x00R\tsubscribe\x12=\n" +
 	"\vdifferences\x18\x04 \x01(\v2\x19.freshet.wire.DifferencesH\x00R\vdifferences\x12+\n" +
 	"\x05reads\x18\x05 \x01(\v2\x13.freshet.wire.ReadsH\x00R\x05reads\x12=\n" +

@@ -25,6 +25,9 @@ func (v Version) Next(now time.Time) Version {
 	return max(v+1, v/perEra*perEra+withinEra(now))
 }
 
+// Era counts the overrides that came before v.
+func (v Version) Era() uint64 { return uint64(v / perEra) }
+
 // NextEra returns the first version of the era that follows v's.
 func (v Version) NextEra(now time.Time) Version { return (v/perEra+1)*perEra + withinEra(now) }
 

@@ -16,7 +16,7 @@ import (
 // admit keeps out a relay that holds publishes which this origin has lost.
 func (o *origin) admit(now time.Duration, s replica.Subscription) bool {
 	record := o.ledgers[s.Partition.Group(o.shape.Groups)].Lineage()
-	return record.Admit(now, lineage.Subscriber{Relay: s.Relay, Partition: s.Partition}, lineage.Position{Frontier: s.Frontier, Marked: s.Marked}, s.Own)
+	return record.Admit(now, lineage.Subscriber{Relay: s.Relay, Partition: s.Partition}, s.Theirs, s.Own)
 }
 
 // AcceptLoss is part of the MembershipService.

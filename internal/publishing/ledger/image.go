@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -35,7 +35,7 @@ type summary struct {
 	Version row.Version
 	Writers []writer
 	Catalog *catalog.Catalog
-	Gaps    []lineage.Gap      `json:",omitempty"`
+	Gaps    frontier.Gaps      `json:",omitempty"`
 	Grids   []precision.Record `json:",omitempty"`
 }
 
@@ -93,6 +93,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 			return fmt.Errorf("partition %d: %w", l.partition(i), err)
 		}
 	}
+	l.announceGaps()
 	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
 		return errors.Join(fmt.Errorf("group %d does not end after its last partition", l.group), err)
 	}

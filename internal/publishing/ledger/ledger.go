@@ -175,7 +175,16 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 
 func (l *Ledger) issue(version row.Version) {
 	l.version = version
-	l.lineage.Issue(version)
+	if l.lineage.Issue(version) {
+		l.announceGaps()
+	}
+}
+
+func (l *Ledger) announceGaps() {
+	gaps := l.lineage.Gaps()
+	for _, held := range l.copies {
+		held.AddGaps(gaps)
+	}
 }
 
 // BeginTerm is part of group.Machine.

@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -38,16 +39,11 @@ const (
 	maxRefusals = 4096
 )
 
-// Gap says that the log issued no version between two that it did. Before is zero until the next is issued.
-type Gap struct{ After, Before row.Version }
-
-func (g Gap) holds(version row.Version) bool { return g.After < version && version < g.Before }
-
 // Lineage is one member's record of a group. The zero value is that of a new group. It is safe for concurrent use.
 type Lineage struct {
 	mu sync.Mutex
-	// gaps follows from the log alone, and is in rising order.
-	gaps []Gap
+	// gaps follows from the log alone. The last one's Before is zero until its term issues a version.
+	gaps frontier.Gaps
 	// refusals is not replicated. Only a leader has any.
 	refusals map[Subscriber]*refusal
 }
@@ -58,18 +54,10 @@ type Subscriber struct {
 	Partition partition.ID
 }
 
-// Position is how far a subscriber has followed the log. Both are versions that were issued, or zero.
-type Position struct {
-	// Frontier is on the relay's disk, but may lag by minutes. Marked is up to date, but is lost in a restart.
-	Frontier, Marked row.Version
-}
-
-func (p Position) highest() row.Version { return max(p.Frontier, p.Marked) }
-
 type refusal struct {
-	position    Position
+	version     row.Version
 	first, last time.Duration
-	// proved says that the log has lost the position. Until then this member may only have been deposed.
+	// proved says that the log has lost that version. Until then this member may only have been deposed.
 	proved bool
 }
 
@@ -83,20 +71,22 @@ func (l *Lineage) BeginTerm(last row.Version) {
 	if len(l.gaps) == maxGaps {
 		l.gaps = slices.Delete(l.gaps, 0, 1)
 	}
-	l.gaps = append(l.gaps, Gap{After: last})
+	l.gaps = append(l.gaps, frontier.Gap{After: last})
 }
 
-// Issue notes the group's next version. Call it before any copy takes that version.
-func (l *Lineage) Issue(version row.Version) {
+// Issue notes the group's next version, and reports whether it ends a gap. Call it before any copy takes that version.
+func (l *Lineage) Issue(version row.Version) (endsGap bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.gaps) > 0 && l.gaps[len(l.gaps)-1].Before == 0 {
-		l.gaps[len(l.gaps)-1].Before = version
+	if len(l.gaps) == 0 || l.gaps[len(l.gaps)-1].Before != 0 {
+		return false
 	}
+	l.gaps[len(l.gaps)-1].Before = version
+	return true
 }
 
 // Gaps returns what a checkpoint must keep.
-func (l *Lineage) Gaps() []Gap {
+func (l *Lineage) Gaps() frontier.Gaps {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.gaps)
@@ -104,25 +94,24 @@ func (l *Lineage) Gaps() []Gap {
 
 // Reset replaces the record by a checkpoint's. After an override it is
 // reset to nothing, since the operator has accepted the loss of whatever was lost.
-func (l *Lineage) Reset(gaps []Gap) {
+func (l *Lineage) Reset(gaps frontier.Gaps) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.gaps, l.refusals = slices.Clone(gaps), nil
 }
 
-// Admit reports whether a subscriber may be fed from a copy whose frontier is own.
-func (l *Lineage) Admit(now time.Duration, who Subscriber, at Position, own row.Version) bool {
+// Admit reports whether a subscriber that has heard of versions up to theirs may be fed from a copy whose frontier is own.
+func (l *Lineage) Admit(now time.Duration, who Subscriber, theirs, own row.Version) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	earlier := l.refusals[who]
-	if earlier != nil && earlier.position != at {
+	if earlier != nil && earlier.version != theirs {
 		earlier = nil
 	}
-	proved := earlier != nil && earlier.proved ||
-		slices.ContainsFunc(l.gaps, func(g Gap) bool { return g.holds(at.Frontier) || g.holds(at.Marked) })
+	proved := earlier != nil && earlier.proved || l.gaps.Hold(theirs)
 
 	switch {
-	case !proved && at.highest() <= own:
+	case !proved && theirs <= own:
 		delete(l.refusals, who)
 		return true
 	case earlier != nil:
@@ -131,7 +120,7 @@ func (l *Lineage) Admit(now time.Duration, who Subscriber, at Position, own row.
 		if l.refusals == nil {
 			l.refusals = map[Subscriber]*refusal{}
 		}
-		l.refusals[who] = &refusal{position: at, first: now, last: now, proved: proved}
+		l.refusals[who] = &refusal{version: theirs, first: now, last: now, proved: proved}
 	}
 	return false
 }
@@ -143,7 +132,7 @@ func (l *Lineage) Confirm(version row.Version, asOf time.Duration) {
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.refusals, func(_ Subscriber, r *refusal) bool { return asOf-r.last > rememberFor })
 	for _, r := range l.refusals {
-		if r.first < asOf && r.position.highest() > version {
+		if r.first < asOf && r.version > version {
 			r.proved = true
 		}
 	}

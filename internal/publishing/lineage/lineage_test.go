@@ -19,27 +19,19 @@ func TestOnlyVersionsThatTheLogSkippedAreRefused(t *testing.T) {
 	l.BeginTerm(101)
 	l.Issue(900)
 	l.Issue(950)
-	for at, want := range map[Position]bool{
-		{}:                           true,
-		{Frontier: 100, Marked: 101}: true,
-		{Frontier: 101, Marked: 900}: true,
-		{Frontier: 950}:              true,
-		{Frontier: 251}:              false,
-		{Frontier: 100, Marked: 251}: false,
-		{Frontier: 251, Marked: 950}: false,
-	} {
+	for at, want := range map[row.Version]bool{0: true, 101: true, 102: false, 251: false, 899: false, 900: true, 950: true} {
 		if got := l.Admit(0, relay, at, 950); got != want || (len(l.Ahead(0)) == 0) != want {
-			t.Errorf("%+v: admitted is %v, and ahead are %v", at, got, l.Ahead(0))
+			t.Errorf("%d: admitted is %v, and ahead are %v", at, got, l.Ahead(0))
 		}
 	}
 	l.Reset(nil)
-	if !l.Admit(0, relay, Position{Frontier: 251}, 950) {
+	if !l.Admit(0, relay, 251, 950) {
 		t.Error("an override did not let the region in")
 	}
 }
 
 func TestARelayAheadOfALeaderProvesALossOnlyOnceThatLeaderIsConfirmed(t *testing.T) {
-	at := Position{Frontier: 105}
+	const at = 105
 	// A deposed leader catches up before it is confirmed again. A restored one is confirmed as it is.
 	for confirmed, lost := range map[row.Version]bool{105: false, 101: true} {
 		var l Lineage

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	kept, lost, later := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
+	c.publishUsers(trainer, 1, kept, nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, lost, nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
+
+	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`CRITICAL europe-relay-\d: holds publishes that the origin has lost.*freshet override`)
+	trainer.publisher = c.publisher("restarted")
+	c.publishUsers(trainer, 3, later, nil)
+	c.stopAll(c.Origins...)
+	c.startAll(c.Origins...)
+	c.awaitWhole()
+	c.awaitStatus(`(?s)holds publishes that the origin has lost, in groups 0, 1, 2`)
+	if output, err := c.command("verify"); err == nil {
+		t.Errorf("verify finds nothing wrong:\n%s", output)
+	}
+	rows := c.awaitUsers(host, slices.Concat(lost, later))
+	for i := range lost {
+		if rows.Value(i) == nil || rows.Value(len(lost)+i) != nil {
+			t.Fatalf("the region was fed: user %d is %x, and user %d is %x", lost[i], rows.Value(i), later[i], rows.Value(len(lost)+i))
+		}
+	}
+
+	c.mustCommand("override", "--accept-data-loss")
+	all := slices.Concat(lost, kept, later)
+	c.await(func() error {
+		rows := c.awaitUsers(host, all)
+		for i, id := range all {
+			if found := rows.Value(i) != nil; found == (i < len(lost)) {
+				return fmt.Errorf("for user %d, found is %v", id, found)
+			}
+		}
+		return nil
+	})
+	c.awaitStatus("All is well")
+}
+
+func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.must(trainer.step(c.ctx))
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToMend()
+
+	// The relays start empty, so the origin meets nobody who is ahead of it.
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(2000), nil)
+	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
+	if output, err := c.command("verify"); err == nil {
+		t.Errorf("verify finds nothing wrong:\n%s", output)
+	}
+	c.awaitEqual(trainer)
+}
+
+// hundredUsers are enough to have some in every partition.
+func hundredUsers(first uint64) (ids []uint64) {
+	for id := range uint64(100) {
+		ids = append(ids, first+id)
+	}
+	return ids
+}
