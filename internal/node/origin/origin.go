@@ -185,7 +185,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	defer others.close()
 	monitor := o.newMonitor(listener, others)
 	listener.Ready = o.ready
-	o.enrolment.gather = monitor.Gather
+	o.enrolment.gather = monitor.Enrolments
 
 	// The node outlives ctx by as long as it takes to pass on its groups.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))

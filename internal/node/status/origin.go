@@ -66,7 +66,10 @@ func (o *Origin) Run(ctx context.Context) {
 }
 
 // Report tells another origin node what this one knows.
-func (o *Origin) Report(context.Context, *report.ReportRequest) (*report.ReportResponse, error) {
+func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*report.ReportResponse, error) {
+	if request.OnlyEnrolment {
+		return &report.ReportResponse{Sender: &report.Sender{Name: o.node.Self.Name}, Enrolment: o.options.Enrolment()}, nil
+	}
 	now := clock.Now()
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
 	response.Enrolment = o.options.Enrolment()
@@ -100,12 +103,17 @@ type statusRound struct {
 
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
-	return statusRound{began, merge(o.options.Config(), o.Gather(context.Background()))}, nil
+	return statusRound{began, merge(o.options.Config(), o.gather(context.Background()))}, nil
 }
 
-// Gather returns the reports of the origin nodes that are up.
-func (o *Origin) Gather(ctx context.Context) []*report.ReportResponse {
+// gather returns the reports of the origin nodes that are up.
+func (o *Origin) gather(ctx context.Context) []*report.ReportResponse {
 	return askAll(ctx, o.options, report.ReportServiceClient.Report, &report.ReportRequest{})
+}
+
+// Enrolments asks the origin nodes that are up for their cluster ids.
+func (o *Origin) Enrolments(ctx context.Context) []*report.ReportResponse {
+	return askAll(ctx, o.options, report.ReportServiceClient.Report, &report.ReportRequest{OnlyEnrolment: true})
 }
 
 // askAll makes a call on every origin node, and returns the answers that come in time.

@@ -29,7 +29,7 @@ func (o *Origin) Audit(context.Context, *report.AuditRequest) (*report.AuditResp
 func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*freshetv1.VerifyResponse, error) {
 	ticker := time.NewTicker(observeEvery)
 	defer ticker.Stop()
-	before := o.Gather(ctx)
+	before := o.gather(ctx)
 	var began time.Duration
 	for tries, busy := 0, clock.Now(); ; {
 		select {
@@ -37,7 +37,7 @@ func (o *Origin) Verify(ctx context.Context, _ *freshetv1.VerifyRequest) (*fresh
 			return nil, ctx.Err()
 		case <-ticker.C:
 		}
-		reports, now := o.Gather(ctx), clock.Now()
+		reports, now := o.gather(ctx), clock.Now()
 		response, done := auditOutcome(o.options.Config(), newestRelays(before), newestRelays(reports), now-began)
 		response.Divergences = divergences(before, reports)
 		switch {

@@ -228,7 +228,9 @@ func (*AuditResponse) Descriptor() ([]byte, []int) {
 }
 
 type ReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the sender's name and the enrolment, which cost next to nothing.
+	OnlyEnrolment bool `protobuf:"varint,40,opt,name=only_enrolment,json=onlyEnrolment,proto3" json:"only_enrolment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
 	return file_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportRequest) GetOnlyEnrolment() bool {
+	if x != nil {
+		return x.OnlyEnrolment
+	}
+	return false
 }
 
 type ReportResponse struct {
@@ -1437,8 +1446,9 @@ const file_report_proto_rawDesc = "" +
 	"tablesHeld\x12/\n" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
-	"\rAuditResponse\"\x0f\n" +
-	"\rReportRequest\"\x93\x03\n" +
+	"\rAuditResponse\"6\n" +
+	"\rReportRequest\x12%\n" +
+	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\x93\x03\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
