@@ -78,6 +78,11 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 	}
 	c.uninstall()
 	c.install(now, loaded)
+	if c.options.Self.Role != Origin {
+		// The image came from this node's disk. Otherwise a tombstone would have
+		// it written again, even on a node that nobody feeds, such as another cluster's.
+		c.durable = rows.Frontier
+	}
 	return nil
 }
 
