@@ -35,6 +35,8 @@ The checks cost 0.03 bytes a row if no row differs, and 11.4 if 30% do, as on a 
   A receiver now drops a table that its sender lacks after an override.
 - **A base under a tombstone.** A comparison passes over tombstones below the horizon, and left their bases in the backlog, though absence had deleted the receiver's row.
   The block's checksum caught it, in 2 of 24 seeds. That could already happen, rarely, to a relay that took on a horizon.
+- **A frontier that moved on in the lost history.** A relay restamped a row in place, and then turned to a neighbour that had not heard of the override. That neighbour's change lost to the new version,
+  so no feed recorded it, and the hosts' frontiers passed it. One seed of 300 found that. Once a copy has restamped a row, its frontier now waits for the override.
 - **Marks from between the loss and the entry** say that nothing newer had been published, which is false. The entry clears them.
 
 When two members go on without the third, the entry is proposed by whoever leads next, on the word of the member that was overridden. If that member crashes in the second

@@ -30,9 +30,11 @@ type Partition struct {
 	account account
 	// overdue is a version from about a target ago; see Settle.
 	overdue row.Version
-	bases   bases
-	feeds   []*Feed
-	convoy  convoy
+	// restampedTo is a version that some rows were given without the feeds being told; see Receiver.RestampedRows.
+	restampedTo row.Version
+	bases       bases
+	feeds       []*Feed
+	convoy      convoy
 }
 
 // NewPartition wraps a set of rows. What its feeds keep is charged to memory.

@@ -205,7 +205,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	}
 	// Below the sender's horizon the frontier moves in one step, so that the
 	// sessions that leave this copy need begin again only once.
-	if rows := r.partition.Rows; to >= r.horizon && to > rows.Frontier {
+	if rows := r.partition.Rows; to >= max(r.horizon, r.partition.restampedTo) && to > rows.Frontier {
 		if rows.Frontier < r.horizon {
 			rows.Horizon = r.horizon
 		}

@@ -86,12 +86,15 @@ func (r *Receiver) PrecedesOverride() bool { return r.partition.Rows.Frontier < 
 //
 // The feeds are not told of the new versions, or every receiver would be sent every row. Once this copy's
 // frontier passes the override its sessions begin again, and each receiver checks its own rows in turn.
+// Until then the frontier stands still. A sender that has not heard of the override could otherwise move
+// it past a change that lost to the new version here, and so was never recorded for any receiver.
 func (r *Receiver) RestampedRows() vouch.Candidates {
 	p := r.partition
 	return vouch.Candidates{Rows: p.Rows, Restamped: r.restamped, Own: true, Accept: func(id row.Table, restamped row.Row) {
 		table := p.Rows.Table(id)
 		if slot, present := table.Find(restamped.Key); present {
 			p.set(table, slot, restamped)
+			p.restampedTo = max(p.restampedTo, restamped.Version)
 		}
 	}}
 }
