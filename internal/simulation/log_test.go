@@ -24,5 +24,8 @@ func (l nodeLog) Write(line []byte) (int, error) {
 	if w.unchecked == nil && len(w.flipped) == 0 && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
 		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
 	}
+	if w.unchecked == nil && len(w.flipped) == 0 && bytes.Contains(line, []byte("level=ERROR")) {
+		w.t.Errorf("at %v: %s blames a machine that has done nothing wrong: %s", w.now, l.node.Name, line)
+	}
 	return len(line), nil
 }

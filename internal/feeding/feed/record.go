@@ -68,7 +68,8 @@ func (f *Feed) firstLack(c *change, ahead row.Version) lack {
 	switch {
 	case ahead != 0:
 		entry.held = ahead
-	case max(entry.floor, entry.held) < f.claimed:
+	case max(entry.floor, entry.held) < f.claimed, entry.held == f.partition.restampedTo && entry.floor < f.claimed:
+		// The second is a row that was restamped in place. Its version says nothing of what the receiver has.
 		entry.floor, entry.held = f.claimed, f.claimed // as in believe
 	default:
 		entry.base = f.shareBase(c)

@@ -257,9 +257,11 @@ func (c *Copy) judgeRefused(now time.Duration) {
 	for _, offered := range c.refused {
 		var held row.Row
 		if table := rows.Existing(offered.table); table != nil {
-			held.Version = max(table.Dropped, rows.Horizon) // if it is absent, it may have been deleted by then
 			if slot, present := table.Find(offered.key); present {
 				held = rows.Read(table, slot)
+			}
+			if held.Deleted() { // it may have lived, and been deleted again without a trace
+				held.Version = max(held.Version, table.Dropped, rows.Horizon)
 			}
 		}
 		madeUp := offered.version > rows.Ceiling || offered.version <= rows.Frontier && held.Version < offered.version
