@@ -23,7 +23,8 @@ Only a row whose base did not fit in `feeds.memory`, or that was in flight, cros
 | 0.1% | 0.22 |
 | 30% | 11.4 |
 
-The lab's `refill` still sends no extra bytes (-0.3% of the model, at 32 MB).
+The lab's `refill` still sends no extra bytes (`extra_bytes_share` -0.003, at 32 MB). With both relays wiped on a full link no host dropped out, and staleness rose by 15.1 s,
+against 11.6 s before. Each of those is one run on a loaded machine.
 
 **What else a host could do.** It could never finish, which kept the relay from importing at all, or send without end. So the sender says first how large the partition is.
 A host must keep a pace that would deliver that within the target, and may send a quarter more. That is why a refill now begins only once the relay has reached its sender.
@@ -33,3 +34,4 @@ A refill could not make a host ready without the origin anyway.
 
 **What we got wrong.** A relay ended its import whenever a host seemed to be ahead, to begin again with a refill. Whether one seemed so depended on the session with the sibling, which the import could end.
 The simulation never converged in 3 of 100 seeds. A copy now decides once.
+It also blamed honest hosts in two ways: for rows that an override had lost, and for rows that the sibling had fed them since its start. The simulation now fails on any such blame.

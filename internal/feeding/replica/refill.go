@@ -101,7 +101,7 @@ func (c *Copy) wantsRefill() bool {
 
 // tickRefill gives up on a host that is too slow, and makes room for one that has connected late.
 func (c *Copy) tickRefill(now time.Duration) {
-	if c.restored && c.refused != nil {
+	if c.refused != nil && c.asOf() >= c.fetchedAt {
 		c.judgeRefused(now)
 	}
 	in := c.importSession()
@@ -194,6 +194,7 @@ func (c *Copy) endFetch(now time.Duration, in *inbound, cause error) {
 		c.log.Warn("cutting a refill short", "host", f.peer.remote.Name, "reason", cause)
 	}
 	f.hangUp()
+	c.fetchedAt = now
 	candidates := in.receiver.FetchedRows(f.rows, f.above, &f.accepted)
 	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.peer.remote.Name, table, r) }
 	c.beginChecks(in, candidates)
@@ -251,7 +252,8 @@ func (c *Copy) noteRefused(host string, table row.Table, r row.Row) {
 	}
 }
 
-// judgeRefused warns of a host whose rows were never published. The copy must be restored.
+// judgeRefused warns of a host whose rows were never published. The copy must hold all that had been
+// published when the last fetch ended, and so each of those rows that is true, or a later state of it.
 func (c *Copy) judgeRefused(now time.Duration) {
 	rows := c.partition.Rows
 	for _, offered := range c.refused {
@@ -264,7 +266,7 @@ func (c *Copy) judgeRefused(now time.Duration) {
 				held.Version = max(held.Version, table.Dropped, rows.Horizon)
 			}
 		}
-		madeUp := offered.version > rows.Ceiling || offered.version <= rows.Frontier && held.Version < offered.version
+		madeUp := held.Version < offered.version
 		altered := held.Version == offered.version && !held.Deleted() && xxh3.Hash(held.Value) != offered.value
 		if madeUp || altered {
 			c.log.Error("a host offered a row that was never published", "host", offered.host, "table", offered.table, "id", offered.table.ID(offered.key))

@@ -22,8 +22,9 @@ const (
 type sources struct {
 	retryAt     map[*Peer]time.Duration
 	refillStage refillStage
-	// refused is some of the rows that a refill did not accept.
-	refused []refusedRow
+	// refused is some of the rows that a refill did not accept. All had arrived by fetchedAt.
+	refused   []refusedRow
+	fetchedAt time.Duration
 
 	// route is the site that the region should import from, or "".
 	route steady[string]
