@@ -26,11 +26,11 @@ build: ## Build the commands into bin/
 
 test: test-go test-alerts test-safetensors test-python ## Run every test that needs no browser or PyTorch
 
-# The simulation is one goroutine, so the race detector would only slow it.
+# Each simulation is one goroutine, so the race detector would only slow it.
 test-go: ## Run the tests that need only Go, most of them with the race detector
-	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|$(subst $() ,|,$(CLUSTERS)))$$')
+	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|internal/publishing/precision|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race=$(CLUSTER_RACE) -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
-	go test ./internal/simulation
+	go test ./internal/simulation ./internal/publishing/precision
 	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
