@@ -68,7 +68,7 @@ func (s *Sender) queueFindings(table row.Table, found findings) {
 	var changes []coding.Change
 	for i, r := range found.mends {
 		if table.Dense() {
-			s.transfers = append(s.transfers, transfer{Row: r, table: table, mend: mend})
+			s.transfers = append(s.transfers, newTransfer(table, r, mend))
 			continue
 		}
 		changes = append(changes, coding.Change{Row: r})

@@ -18,6 +18,13 @@ type transfer struct {
 	table  row.Table
 	offset int
 	mend   *wire.Mend
+	// checksum is taken at the start, so that the receiver notices a bit that flips here meanwhile.
+	checksum uint64
+}
+
+// newTransfer takes a layer that has just been checked for damage.
+func newTransfer(table row.Table, layer row.Row, mend *wire.Mend) transfer {
+	return transfer{Row: layer, table: table, mend: mend, checksum: xxh3.Hash(layer.Value)}
 }
 
 // HasLayer reports whether NextPiece has something to send.
@@ -31,7 +38,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	if len(s.transfers) == 0 {
 		ref := s.feed.backlog.at(s.feed.layers[0]).ref
 		partition.check(ref)
-		s.transfers = append(s.transfers, transfer{Row: partition.row(ref), table: partition.table(ref).ID()})
+		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 	}
 	t := &s.transfers[0]
 	end := min(t.offset+pace.Bytes, len(t.Value))
@@ -40,7 +47,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		Size: uint32(len(t.Value)), Offset: uint32(t.offset), Data: t.Value[t.offset:end],
 	}
 	if t.offset = end; end == len(t.Value) {
-		piece.Checksum = xxh3.Hash(t.Value)
+		piece.Checksum = t.checksum
 		table := partition.Rows.Table(t.table)
 		if slot, present := table.Find(t.Key); present {
 			s.feed.delivered(now, refOf(table, slot), scope{}.holding(t.Row))

@@ -1,0 +1,29 @@
+package feed
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A large layer takes minutes to cross a link, and is read from the store piece by piece.
+func TestABitThatFlipsWhileALayerIsBeingSentDoesNotArrive(t *testing.T) {
+	p := newDeltaPair(t)
+	table := p.from.Rows.Table(row.NewTable("tower", row.FP32, 0))
+	p.open()()
+	p.from.Merge(table, row.Row{Key: 1, Version: 1, Value: bytes.Repeat([]byte{1}, 2000)}, Arrival{})
+
+	var received assembly
+	sendPiece := func() (complete bool, err error) {
+		_, complete, err = received.add(p.feed.sender.NextPiece(0, Pace{Bytes: 1000}).GetPiece())
+		return complete, err
+	}
+	if complete, err := sendPiece(); complete || err != nil {
+		t.Fatalf("the first half gave %t and %v", complete, err)
+	}
+	p.from.Rows.Get(table, 1).Value[1500] ^= 1
+	if complete, err := sendPiece(); complete || err == nil {
+		t.Error("the layer arrived with the flipped bit, under a good checksum")
+	}
+}
