@@ -43,9 +43,13 @@ func (c *Copy) repairIfDamaged(now time.Duration) {
 // leaves an origin that has been overridden the time to move its versions above those that it lost.
 const ceilingDelay = 5 * time.Second
 
-// ceilingSample is a copy's ceiling at some time.
+// ceilingSample is a ceiling that the copy had reached by some time.
+//
+// A tick reads the clock first, and may then be held up while newer rows arrive.
+// So a sample is dated not by the tick that takes it, but by the next.
 type ceilingSample struct {
 	version row.Version
+	dated   bool
 	at      time.Duration
 }
 
@@ -53,14 +57,17 @@ type ceilingSample struct {
 // senders pass, so a bit that flips in a row on its way between two stores raises it too. But what
 // the copy held at some time had been published by then, and so cannot be above a later mark.
 func (c *Copy) checkCeiling(now time.Duration) {
-	rows, sample := c.partition.Rows, c.sampledCeiling
-	later := c.partition.Timeline.After(sample.at + ceilingDelay)
-	if sample.version != 0 && len(later) == 0 {
-		return
+	rows, timeline, sample := c.partition.Rows, c.partition.Timeline, &c.sampledCeiling
+	switch {
+	case sample.version == 0:
+		*sample = ceilingSample{version: rows.Ceiling}
+	case !sample.dated:
+		sample.dated, sample.at = true, now
+	case len(timeline.After(sample.at+ceilingDelay)) > 0:
+		if sample.version > timeline.Newest() {
+			// Sound rows that have arrived since the last mark go too, and are fetched again.
+			rows.LowerCeiling(timeline.Newest())
+		}
+		*sample = ceilingSample{version: rows.Ceiling}
 	}
-	if sample.version != 0 && sample.version > c.partition.Timeline.Newest() {
-		// Sound rows that have arrived since the last mark go too, and are fetched again.
-		rows.LowerCeiling(c.partition.Timeline.Newest())
-	}
-	c.sampledCeiling = ceilingSample{version: rows.Ceiling, at: now}
 }

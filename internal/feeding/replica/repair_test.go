@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -95,5 +97,33 @@ func TestAnImageWithAVersionAboveItsCeilingDoesNotLoad(t *testing.T) {
 	flipped := bytes.Replace(image.Bytes(), stored(5), stored(5|highBit), 1)
 	if err := p.relay.Copy(0).Load(p.now, bytes.NewReader(flipped)); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("loading it gave: %v", err)
+	}
+}
+
+// A tick reads the clock once, and may then be held up, by a pause or by another partition's lock.
+func TestALateTickRaisesNoFalseAlarm(t *testing.T) {
+	p := fedPair(t)
+	relay := p.relay.Copy(0)
+	exchange := func() {
+		p.now += time.Second / 4
+		p.origin.Tick(p.now)
+		if err := errors.Join(
+			p.toRelay.Receive(p.now, p.toOrigin.Next(p.now, nil, math.Inf(1))),
+			p.toOrigin.Receive(p.now, p.toRelay.Next(p.now, nil, math.Inf(1))),
+		); err != nil {
+			t.Fatal(err)
+		}
+	}
+	began := p.now
+	for p.now < began+2*ceilingDelay {
+		p.origin.Copy(0).Confirm(9, p.now)
+		exchange()
+	}
+	p.origin.Copy(0).Commit(p.now, 10, []Write{{Table: items, Key: 4, Value: []byte{10, 0, 0, 0}}})
+	exchange() // the row comes ahead of its mark, as rows do
+	p.relay.Tick(began)
+	p.relay.Tick(p.now)
+	if err := errors.Join(relay.Ready(p.now), p.relay.Incidents(p.now)); err != nil {
+		t.Error(err)
 	}
 }
