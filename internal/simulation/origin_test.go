@@ -12,6 +12,8 @@ import (
 type origin struct {
 	log     []entry
 	version row.Version
+	// issued has every version that a member has applied, even if an override has lost it since.
+	issued map[row.Version]bool
 	// leader is the member that a quorum follows, or nil.
 	leader *node
 	// wallClock is the leader's, which may jump.
@@ -95,6 +97,7 @@ func (w *world) applyLog(n *node, end int) {
 			n.replica.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
 			continue
 		}
+		w.issued[e.version] = true
 		for p, writes := range e.writes {
 			if e.override {
 				n.replica.Copy(partition.ID(p)).CommitOverride(e.version)
@@ -116,7 +119,7 @@ func (w *world) publish(rows []*history) {
 	e := entry{version: w.version}
 	for _, h := range rows {
 		if h.newest().version != w.version {
-			value := h.change(w.random, w.version, w.now)
+			value := h.change(w.random, w.grid, w.version, w.now)
 			e.writes[h.partition] = append(e.writes[h.partition], replica.Write{Table: h.table, Key: h.key, Value: value})
 		}
 	}

@@ -9,14 +9,16 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // record is all that was published and served.
 type record struct {
 	rows []*history
+	// grid is what the trainer rounds to.
+	grid grid.Grid
 	// answers counts the rows that hosts served.
 	answers int
 	// unchecked is a node in which a test has planted wrong rows.
@@ -71,13 +73,13 @@ func (h *history) at(version row.Version) int {
 	return sort.Search(len(h.states), func(i int) bool { return h.states[i].version > version }) - 1
 }
 
-func (h *history) change(random *rand.Rand, version row.Version, now time.Duration) []byte {
+func (h *history) change(random *rand.Rand, to grid.Grid, version row.Version, now time.Duration) []byte {
 	next := state{version: version, published: now}
 	if random.Float64() >= h.deletes {
 		for i := range h.weights {
 			h.weights[i] += float32(random.NormFloat64()) / float32(len(h.states)*len(h.states))
 		}
-		next.value = weight.Pack(nil, h.table.Format(), h.weights)
+		next.value = to.Pack(nil, h.table.Format(), h.table.ID(h.key), h.weights)
 	}
 	h.states = append(h.states, next)
 	return next.value
@@ -108,6 +110,10 @@ func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
 		last := &n.frontiers[p]
 		if status.Frontier == last.version {
 			continue
+		}
+		// A copy at any other version may lie in a gap of the log, and be taken to hold what the origin has lost.
+		if !w.issued[status.Frontier] {
+			w.fatalf("%s has frontier %d, which was never issued", n.Name, status.Frontier)
 		}
 		if w.now-last.since > 4*step {
 			for _, h := range w.rows {

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -67,6 +68,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.faultChance = pick(random, 0.01, 0.025, 0.05)
 	w.network = newNetwork(random)
 	w.record = newRecord(random)
+	w.issued = map[row.Version]bool{0: true}
 	for i := range 3 {
 		w.add(replica.Origin, home, i)
 	}
