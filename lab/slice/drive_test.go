@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-const small = `{workload: mixed, precision: 2^-9, size: 1MB, speed: 1, read_rate: 5000, regions: 1, warm_up: 0s, measure: 4s}`
+const small = `{workload: mixed, precision: %s, size: 1MB, speed: 1, read_rate: 5000, regions: 1, warm_up: 0s, measure: 4s}`
 
 func writeFile(t *testing.T, name, text string) string {
 	path := filepath.Join(t.TempDir(), name)
@@ -37,8 +37,8 @@ func writeFile(t *testing.T, name, text string) string {
 }
 
 // startCluster returns the plan of a run against a new cluster on loopback.
-func startCluster(t *testing.T) machine.Plan {
-	plan, folder := machine.Plan{Scenario: writeFile(t, "small.yaml", small), Out: t.TempDir()}, t.TempDir()
+func startCluster(t *testing.T, precision string) machine.Plan {
+	plan, folder := machine.Plan{Scenario: writeFile(t, "small.yaml", fmt.Sprintf(small, precision)), Out: t.TempDir()}, t.TempDir()
 	s := must(scenario.Load(plan.Scenario))
 	c := must(cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: cluster.Tables(must(s.LoadWorkload()), s.Precision), Network: network.Loopback(), Scratch: folder, Logs: folder,
@@ -58,7 +58,12 @@ func startCluster(t *testing.T) machine.Plan {
 }
 
 func TestTwoSlicesDriveOneCluster(t *testing.T) {
-	plan := startCluster(t)
+	for _, precision := range []string{"exact", "2^-9"} {
+		t.Run(precision, func(t *testing.T) { driveTwoSlices(t, startCluster(t, precision)) })
+	}
+}
+
+func driveTwoSlices(t *testing.T, plan machine.Plan) {
 	var drives sync.WaitGroup
 	for index := range 2 {
 		d := &Drive{Plan: plan, Slice: workload.Slice{Index: index, Count: 2}}

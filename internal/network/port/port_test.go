@@ -93,3 +93,30 @@ func TestAFeedArrivesWholePastASilentConnection(t *testing.T) {
 		t.Errorf("got %q, want %q", got, sent)
 	}
 }
+
+func TestStreamsThatHaveEndedPushOutNoOther(t *testing.T) {
+	p := serve(t, new(atomic.Bool))
+	conn := must(grpc.NewClient(p.Address(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer conn.Close()
+	watch := func(ctx context.Context) grpc_health_v1.Health_WatchClient {
+		stream := must(grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{}))
+		must(stream.Recv())
+		return stream
+	}
+	quiet, ended := watch(t.Context()), make(chan error, 1)
+	go func() {
+		_, err := quiet.Recv()
+		ended <- err
+	}()
+	const overTheLimit = 5000
+	for range overTheLimit {
+		ctx, end := context.WithCancel(t.Context())
+		watch(ctx)
+		end()
+	}
+	select {
+	case err := <-ended:
+		t.Errorf("the one stream that is open was ended: %v", err)
+	default:
+	}
+}

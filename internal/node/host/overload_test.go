@@ -12,11 +12,15 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/admission"
 )
 
 func (r *region) metric(address, name string) float64 {
@@ -130,5 +134,51 @@ func TestClientsThatDoNotReadCostLookupsAndNotTheHost(t *testing.T) {
 			return errors.New("the room of broken connections has not come back")
 		}
 		return err
+	})
+}
+
+// A host evicts others before it refuses a modest client, so the test puts the host's refusal in place of its answers.
+func TestAReaderTurnsFromAnOverloadedHostToAnother(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	full := r.hostOptions(whole)
+	for _, options := range []Options{full, r.hostOptions(whole)} {
+		host, _ := r.startHost(options)
+		r.await(r.holds(host, "items", nil))
+	}
+	var overloaded atomic.Bool
+	var refusals atomic.Int64
+	refuse := func(ctx context.Context, method string, request, answer any, to *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if overloaded.Load() && method == freshetv1.LookupService_Lookup_FullMethodName && strings.HasSuffix(to.Target(), full.Listen) {
+			refusals.Add(1)
+			return admission.ErrUnsent
+		}
+		return invoke(ctx, method, request, answer, to, options...)
+	}
+	reader, err := client.NewReader(r.Context(), r.relays[:], grpc.WithChainUnaryInterceptor(refuse))
+	r.check(err)
+	defer reader.Close()
+	reader.SetHedge(time.Hour) // so that only a refusal can turn it
+
+	answeredBy := map[string]bool{}
+	r.await(func() error {
+		rows, err := reader.Lookup(r.Context(), "items", []uint64{1})
+		if err != nil {
+			return err
+		}
+		answeredBy[rows.Hosts[0]] = true
+		if len(answeredBy) < 2 {
+			return errors.New("the reader knows of only one host")
+		}
+		return nil
+	})
+	overloaded.Store(true)
+	r.await(func() error {
+		_, err := reader.Lookup(r.Context(), "items", []uint64{1})
+		r.check(err)
+		if refusals.Load() == 0 {
+			return fmt.Errorf("the reader has not tried %s", full.Listen)
+		}
+		return nil
 	})
 }
