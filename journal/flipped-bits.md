@@ -39,7 +39,8 @@ The price is that a host refuses the whole partition for one comparison, and not
 
 An origin node has no sender. Giving up its seat, as an outvoted member does, would stop the group if another member were down, and lose it if all three had a flip.
 So it loads its own checkpoint and replays its log. Those are sound, because a checkpoint that meets a damaged row is not written.
+The group's latest version is kept twice, since a flip in that would be stamped on every later row.
 
 ## Not covered
 
-The index, the marks, a feed's backlog and the ledger's own version have no checksum. The index is 4% of a host's memory, and the rest far less. A flipped frontier is noticed only if it is above the ceiling.
+The index, the marks and a feed's backlog have no checksum. The index is 4% of a host's memory, and the rest far less. A flipped frontier is noticed only if it is above the ceiling.

@@ -29,6 +29,8 @@ type image struct {
 	summary     summary
 	copies      []*replica.Copy
 	frontiers   []row.Version
+	// damaged says that the summary's version is not to be trusted.
+	damaged bool
 }
 
 type summary struct {
@@ -42,7 +44,7 @@ type summary struct {
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), Gaps: l.lineage.Gaps(), Grids: l.Grids()}
-	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies}
+	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
 
 func (m *image) Save(w io.Writer) error {
@@ -50,6 +52,9 @@ func (m *image) Save(w io.Writer) error {
 	defer m.ledger.swapping.RUnlock()
 	if m.incarnation != m.ledger.incarnation {
 		return errors.New("the group's rows were replaced before they could be saved")
+	}
+	if m.damaged {
+		return group.ErrMemory
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
 	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
@@ -83,7 +88,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
-	l.version = saved.Version
+	l.setVersion(saved.Version)
 	l.lineage.Reset(saved.Gaps)
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)

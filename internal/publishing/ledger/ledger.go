@@ -37,11 +37,12 @@ type Ledger struct {
 	shape partition.Shape
 	group int
 
-	version row.Version
-	writers *writers
-	catalog atomic.Pointer[catalog.Catalog]
-	lineage lineage.Lineage
-	leading bool
+	// version is the last one given. versionCopy is the same, unless a bit has flipped in either.
+	version, versionCopy row.Version
+	writers              *writers
+	catalog              atomic.Pointer[catalog.Catalog]
+	lineage              lineage.Lineage
+	leading              bool
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
 	noteAt   time.Duration
@@ -75,6 +76,11 @@ func (l *Ledger) copyOf(p partition.ID) (int, bool) {
 	return i, p.Group(l.shape.Groups) == l.group && i < len(l.copies)
 }
 
+func (l *Ledger) setVersion(version row.Version) { l.version, l.versionCopy = version, version }
+
+// versionDamaged is asked before each use of the version. One that had flipped would be given to every later row.
+func (l *Ledger) versionDamaged() bool { return l.version != l.versionCopy }
+
 // Reset is part of group.Machine.
 func (l *Ledger) Reset(now time.Duration) {
 	l.Drop()
@@ -83,7 +89,8 @@ func (l *Ledger) Reset(now time.Duration) {
 	for i := 0; int(l.partition(i)) < l.shape.Partitions; i++ {
 		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
 	}
-	l.version, l.writers, l.writes = 0, newWriters(nil), make([][]replica.Write, len(l.copies))
+	l.setVersion(0)
+	l.writers, l.writes = newWriters(nil), make([][]replica.Write, len(l.copies))
 }
 
 // Drop is part of group.Machine.
@@ -103,6 +110,9 @@ func (l *Ledger) Drop() {
 
 // Apply returns the version of a publish, an open or a drop.
 func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
+	if l.versionDamaged() {
+		return 0, group.ErrNotLeader // the member is about to reload, and will apply the entry then
+	}
 	switch kind, body := entry[0], entry[1:]; kind {
 	case kindPublish, kindOpen:
 		p, err := parsePublish(body)
@@ -174,7 +184,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 }
 
 func (l *Ledger) issue(version row.Version) {
-	l.version = version
+	l.setVersion(version)
 	if l.lineage.Issue(version) {
 		l.announceGaps()
 	}
@@ -235,6 +245,9 @@ func (l *Ledger) clearWrites() {
 
 // Confirm is part of group.Machine.
 func (l *Ledger) Confirm(asOf time.Duration) {
+	if l.versionDamaged() {
+		return
+	}
 	l.exact = true
 	l.lineage.Confirm(l.version, asOf)
 	l.sampler.SetCurrent(l.group, true)
@@ -258,7 +271,7 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 		unsaved, bytes := held.Unsaved()
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
 		condition.Warm = condition.Warm && held.Warm(now)
-		condition.Damaged = condition.Damaged || held.Damaged()
+		condition.Damaged = condition.Damaged || held.Damaged() || l.versionDamaged()
 	}
 	if notes := l.takeNotes(now); notes != nil {
 		condition.Notes = append(condition.Notes, notes)

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 var (
@@ -212,4 +213,16 @@ func FuzzPublish(f *testing.F) {
 			})
 		}
 	})
+}
+
+func TestAVersionThatHasFlippedIsGivenToNoRow(t *testing.T) {
+	f := newFixture(t)
+	f.apply(stamp(1, 0), 0, nil)
+	published := f.apply(stamp(1, 1), 1, nil)
+	f.version ^= 1 << 60
+	f.apply(stamp(1, 2), 2, group.ErrNotLeader)
+	f.expect(1, published)
+	if err := f.Freeze().Save(new(bytes.Buffer)); !errors.Is(err, group.ErrMemory) || !f.Poll(0).Damaged {
+		t.Errorf("saving gave %v, and the ledger says %+v", err, f.Poll(0))
+	}
 }

@@ -18,7 +18,7 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	if len(body) != 8 {
 		return 0, errMalformed
 	}
-	l.version = l.version.NextEra(time.Unix(0, int64(binary.LittleEndian.Uint64(body))))
+	l.setVersion(l.version.NextEra(time.Unix(0, int64(binary.LittleEndian.Uint64(body)))))
 	for _, held := range l.copies {
 		held.CommitOverride(l.version)
 	}
