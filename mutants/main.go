@@ -1,0 +1,130 @@
+// Command mutants plants bugs in Freshet, one at a time, and checks that a test catches each.
+// Run it with `make mutants`. README.md says how to add one.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+)
+
+// coresForAMutant are enough for a test that runs a cluster.
+const coresForAMutant = 4
+
+type options struct {
+	Names   []string `arg:"" optional:"" help:"Plant only the mutants whose names have one of these in them, such as budget/ or disk-sync."`
+	Jobs    int      `default:"${jobs}" help:"How many to try at once."`
+	Verbose bool     `short:"v" help:"Print how each test failed."`
+}
+
+func main() {
+	var o options
+	parsed := kong.Parse(&o,
+		kong.Name("mutants"), kong.Description("Plant bugs, one at a time, and check that a test catches each."),
+		kong.Vars{"jobs": fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresForAMutant, 1))})
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root, err := os.Getwd()
+	parsed.FatalIfErrorf(err)
+	parsed.FatalIfErrorf(o.run(build{ctx: ctx, root: root}, os.Stdout))
+}
+
+// run tries the chosen mutants, and returns an error unless each is caught.
+func (o options) run(sound build, out io.Writer) error {
+	mutants, err := o.choose(sound.root)
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp("", "freshet-mutants-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+
+	// Each test is also run without a bug, once, however many mutants name it.
+	passes := map[test]func() error{}
+	for _, m := range mutants {
+		passes[m.test] = sync.OnceValue(func() error { return sound.checkPasses(m.test) })
+	}
+	report := &report{out: out, verbose: o.Verbose}
+	var trials errgroup.Group
+	trials.SetLimit(max(o.Jobs, 1))
+	for _, m := range mutants {
+		trials.Go(func() error {
+			output, err := sound.checkCatches(m, scratch)
+			if err == nil {
+				err = passes[m.test]()
+			}
+			if sound.ctx.Err() == nil {
+				report.add(m, output, err)
+			}
+			return sound.ctx.Err()
+		})
+	}
+	if err := trials.Wait(); err != nil {
+		return err
+	}
+	return report.conclude()
+}
+
+func (o options) choose(root string) ([]mutant, error) {
+	all, err := load(root)
+	if err != nil || len(o.Names) == 0 {
+		return all, err
+	}
+	for _, name := range o.Names {
+		if !slices.ContainsFunc(all, func(m mutant) bool { return strings.Contains(m.name, name) }) {
+			return nil, fmt.Errorf("no mutant has %q in its name: see mutants/bugs", name)
+		}
+	}
+	return slices.DeleteFunc(all, func(m mutant) bool {
+		return !slices.ContainsFunc(o.Names, func(name string) bool { return strings.Contains(m.name, name) })
+	}), nil
+}
+
+// report prints results as they come.
+type report struct {
+	out     io.Writer
+	verbose bool
+
+	mu             sync.Mutex
+	caught, wiring int
+	notCaught      []string
+}
+
+func (r *report) add(m mutant, output string, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.notCaught = append(r.notCaught, m.name)
+		fmt.Fprintf(r.out, "FAIL    %s: %s\n        %v\n", m.name, m.bug, err)
+		return
+	}
+	r.caught++
+	if m.inWiring() {
+		r.wiring++
+	}
+	fmt.Fprintf(r.out, "caught  %-52s %s\n", m.name, m.test)
+	if r.verbose {
+		fmt.Fprintln(r.out, output)
+	}
+}
+
+func (r *report) conclude() error {
+	fmt.Fprintf(r.out, "\n%d of %d mutants were caught, %d of them in the wiring.\n", r.caught, r.caught+len(r.notCaught), r.wiring)
+	if len(r.notCaught) > 0 {
+		slices.Sort(r.notCaught)
+		return fmt.Errorf("not caught: %s", strings.Join(r.notCaught, " "))
+	}
+	return nil
+}
