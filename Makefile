@@ -4,6 +4,7 @@
 
 GENERATED = $(shell find . -name '*.pb.go' | sort)
 # These packages run whole clusters in real time. On two cores they would starve each other.
+# They build the commands themselves, so a cached result says nothing of the code as it is now.
 CLUSTERS = e2e lab/serving lab/slice lab/stage
 # The race detector makes a cluster's work five times dearer, and on a small machine its leases lapse.
 CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -lt 4 && echo false || echo true)
@@ -14,7 +15,7 @@ PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
-.PHONY: help build test verify generate format pin
+.PHONY: help build test mutants verify generate format pin
 .PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python
 
@@ -29,15 +30,18 @@ test: test-go test-alerts test-safetensors test-python ## Run every test that ne
 # Each simulation is one goroutine, so the race detector would only slow it.
 test-go: ## Run the tests that need only Go, most of them with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|internal/publishing/precision|$(subst $() ,|,$(CLUSTERS)))$$')
-	go test -race=$(CLUSTER_RACE) -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
+	go test -race=$(CLUSTER_RACE) -count 1 -timeout 30m -p 1 $(addprefix ./,$(CLUSTERS))
 	go test ./internal/simulation ./internal/publishing/precision
 	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
+
+mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
+	go run ./mutants $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
 	bin/promtool check config --syntax-only deploy/prometheus/prometheus.yaml
 	bin/promtool check rules deploy/prometheus/alerts.yaml
 	bin/promtool test rules deploy/prometheus/alerts_test.yaml
-	go test -tags alerts -run TestAlerts ./e2e
+	go test -count 1 -tags alerts -run TestAlerts ./e2e
 
 test-safetensors: .venv/.test ## Test import and export with the real safetensors library
 	go test -count 1 -tags safetensors -run TestTheRealSafetensors ./e2e

@@ -5,8 +5,10 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,18 +16,13 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-
-	// The command is built apart from the test. These imports tell the test cache what it is made of.
-	_ "github.com/larkfeed/freshet/internal/node/host"
-	_ "github.com/larkfeed/freshet/internal/node/origin"
-	_ "github.com/larkfeed/freshet/internal/node/relay"
-	_ "github.com/larkfeed/freshet/internal/tool/demo"
 )
 
 // patience only ends a test that would otherwise hang. No test asserts speed.
@@ -64,6 +61,15 @@ func build(path string, race bool) error {
 	return nil
 }
 
+// dependOnSources tells the test cache what the command is made of, by listing its folders. The command is built
+// apart from the test, so a change to it would otherwise get the last run's result. It works only during a test.
+var dependOnSources = sync.OnceValue(func() (err error) {
+	for _, folder := range []string{"../api", "../client", "../cmd", "../internal"} {
+		err = errors.Join(err, filepath.WalkDir(folder, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
+})
+
 const settings = `cluster: e2e
 partitions: 6
 groups: 3
@@ -90,6 +96,9 @@ type cluster struct {
 func start(t *testing.T, plan local.Plan) cluster {
 	t.Helper()
 	t.Parallel()
+	if err := dependOnSources(); err != nil {
+		t.Fatal(err)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	plan.Binary, plan.Folder = cmp.Or(plan.Binary, binary), t.TempDir()

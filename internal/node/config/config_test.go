@@ -169,3 +169,10 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTheDefaultBoundIsFifteenMinutes(t *testing.T) {
+	c := mustParse(t, example(t, "bound: 15m", ""))
+	if c.Staleness.Bound != 15*time.Minute {
+		t.Errorf("the bound is %v", c.Staleness.Bound)
+	}
+}

@@ -51,6 +51,9 @@ type Options struct {
 	Listen   string
 	Security port.Security
 	Log      *slog.Logger
+
+	// opened, if set, shows the node to a test before it serves.
+	opened func(*origin)
 }
 
 type origin struct {
@@ -122,6 +125,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return errors.Join(err, listener.Close())
 	}
 	options.Log.Info("started", "address", listener.Address())
+	if options.opened != nil {
+		options.opened(o)
+	}
 	err = o.serve(ctx, listener)
 	return cmp.Or(err, o.groups.close())
 }

@@ -27,6 +27,10 @@ links: [{from: training, to: away, budget: 1Gbps}]
 
 // startOrigin runs three nodes in this process, with no region, and requires that they stop cleanly.
 func startOrigin(t testing.TB) (_ *client.Publisher, address string) {
+	return startWatchedOrigin(t, nil)
+}
+
+func startWatchedOrigin(t testing.TB, opened func(*origin)) (_ *client.Publisher, address string) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -45,7 +49,7 @@ func startOrigin(t testing.TB) (_ *client.Publisher, address string) {
 	t.Cleanup(running.Wait)
 	for _, name := range []string{"o0", "o1", "o2"} {
 		running.Go(func() {
-			options := Options{ConfigPath: path, Name: name, Data: filepath.Join(folder, name), Log: slog.New(slog.DiscardHandler)}
+			options := Options{ConfigPath: path, Name: name, Data: filepath.Join(folder, name), Log: slog.New(slog.DiscardHandler), opened: opened}
 			if err := Run(t.Context(), options); err != nil {
 				t.Errorf("%s: %v", name, err)
 			}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // wire carries one region's connections to one origin node, so that they can
@@ -17,10 +18,19 @@ import (
 type wire struct {
 	listener net.Listener
 	origin   *Process
+	// carried counts the bytes from the origin node to the region.
+	carried counter
 
 	mu    sync.Mutex
 	whole context.Context // ends at a cut, and its connections with it
 	sever context.CancelFunc
+}
+
+type counter struct{ atomic.Int64 }
+
+func (c *counter) Write(p []byte) (int, error) {
+	c.Add(int64(len(p)))
+	return len(p), nil
 }
 
 func newWire(origin *Process) (*wire, error) {
@@ -58,7 +68,7 @@ func (w *wire) carry(ctx context.Context, near net.Conn) {
 	defer far.Close()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	go func() { _, _ = io.Copy(near, far); end() }()
+	go func() { _, _ = io.Copy(near, io.TeeReader(far, &w.carried)); end() }()
 	go func() { _, _ = io.Copy(far, near); end() }()
 	<-ctx.Done()
 }
@@ -85,6 +95,14 @@ func (c *Cluster) SetCut(region string, origins []*Process, cut bool) {
 			w.setCut(cut)
 		}
 	}
+}
+
+// Carried returns the bytes, without headers, that the origin has sent to a region. The plan must be Cuttable.
+func (c *Cluster) Carried(region string) (bytes int64) {
+	for _, w := range c.wires[region] {
+		bytes += w.carried.Load()
+	}
+	return bytes
 }
 
 // wireUp puts wires between a region and the origin, and returns the configuration that its relays are to read.
