@@ -13,8 +13,8 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
-// Two things are checked. The bytes that pass between the processes show gross overspending, on any
-// node's word or none. The shares that nodes report show the least: they must never add up to more than the budget.
+// Two things are checked. The bytes that pass between the processes show gross overspending, whatever the
+// nodes say. The shares that nodes report show even a slight one: they must never add up to more than the budget.
 
 // checkCarried fails if the origin sends more to the regions than a budget allows, for a while that begins with an event.
 func (c cluster) checkCarried(budget config.Rate, event func(), regions ...string) {
@@ -37,8 +37,8 @@ func (c cluster) checkCarried(budget config.Rate, event func(), regions ...strin
 	}
 }
 
-// awaitShares waits until some nodes together may spend at least a part of a link's budget.
-// It fails as soon as they may spend more than all of it.
+// awaitShares waits until the shares of some nodes have settled, and come to at least a part of a link's budget.
+// It fails as soon as they come to more than all of it.
 func (c cluster) awaitShares(nodes []*local.Process, to string, budget config.Rate, part float64) {
 	c.t.Helper()
 	read := func() (shares []float64) {
@@ -47,10 +47,13 @@ func (c cluster) awaitShares(nodes []*local.Process, to string, budget config.Ra
 		}
 		return shares
 	}
+	var last []float64
+	var since time.Time
 	c.await(func() error {
 		// Nodes are asked in turn, so a share that is on the move could be counted twice.
 		shares := read()
-		if !slices.Equal(shares, read()) {
+		if !slices.Equal(shares, last) {
+			last, since = shares, time.Now()
 			return fmt.Errorf("the shares of the link to %s are changing", to)
 		}
 		var sum float64
@@ -60,8 +63,8 @@ func (c cluster) awaitShares(nodes []*local.Process, to string, budget config.Ra
 		if sum > float64(budget) {
 			c.t.Fatalf("the shares of the link to %s are %.0f, and its budget is %.0f", to, shares, budget)
 		}
-		if sum < part*float64(budget) {
-			return fmt.Errorf("the shares of the link to %s are only %.0f of %.0f", to, shares, budget)
+		if sum < part*float64(budget) || time.Since(since) < 2*time.Second {
+			return fmt.Errorf("the shares of the link to %s are %.0f of %.0f", to, shares, budget)
 		}
 		return nil
 	})
@@ -147,11 +150,10 @@ func TestRelaysLendEachOtherNoMoreThanTheBudget(t *testing.T) {
 	c.must(relays[0].Start())
 	c.awaitReadyz(relays[0])
 	c.await(func() error {
-		c.awaitShares(relays, "asia", budget, 0)
+		c.awaitShares(relays, "asia", budget, 0.97)
 		if share := 8 * c.metric(relays[0], `freshet_link_share_bytes_per_second{to="asia"}`); share < 0.45*float64(budget) {
 			return fmt.Errorf("%s has got back only %.0f of the link", relays[0].Name, share)
 		}
 		return nil
 	})
-	c.awaitShares(relays, "asia", budget, 0.97)
 }
