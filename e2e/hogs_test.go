@@ -110,6 +110,9 @@ func TestLargeRequestsDoNotSwellAHost(t *testing.T) {
 	service := freshetv1.NewLookupServiceClient(c.dial(host.Address))
 	for ids, want := range map[int]codes.Code{500_000: codes.ResourceExhausted, 70_000: codes.InvalidArgument} {
 		request := &freshetv1.LookupRequest{Table: "items", Ids: make([]uint64, ids)}
+		if _, err := service.Lookup(c.ctx, request); status.Code(err) != want {
+			t.Errorf("a lookup of %d ids, by itself, got %v", ids, err)
+		}
 		var callers sync.WaitGroup
 		for range 128 {
 			callers.Go(func() {

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// coresForAMutant are enough for a test that runs a cluster.
-const coresForAMutant = 4
+// coresForAMutant are enough for a test that runs a cluster, without the race detector.
+const coresForAMutant = 2
 
 type options struct {
 	Names   []string `arg:"" optional:"" help:"Plant only the mutants whose names have one of these in them, such as budget/ or disk-sync."`
@@ -36,12 +36,12 @@ func main() {
 	defer stop()
 	root, err := os.Getwd()
 	parsed.FatalIfErrorf(err)
-	parsed.FatalIfErrorf(o.run(build{ctx: ctx, root: root}, os.Stdout))
+	parsed.FatalIfErrorf(o.run(ctx, root, os.Stdout))
 }
 
 // run tries the chosen mutants, and returns an error unless each is caught.
-func (o options) run(sound build, out io.Writer) error {
-	mutants, err := o.choose(sound.root)
+func (o options) run(ctx context.Context, root string, out io.Writer) error {
+	mutants, err := o.choose(root)
 	if err != nil {
 		return err
 	}
@@ -51,30 +51,49 @@ func (o options) run(sound build, out io.Writer) error {
 	}
 	defer os.RemoveAll(scratch)
 
-	// Each test is also run without a bug, once, however many mutants name it.
-	passes := map[test]func() error{}
+	todo := make(chan mutant, len(mutants))
+	controls := map[test]*control{}
 	for _, m := range mutants {
-		passes[m.test] = sync.OnceValue(func() error { return sound.checkPasses(m.test) })
+		todo <- m
+		controls[m.test] = new(control)
 	}
+	close(todo)
 	report := &report{out: out, verbose: o.Verbose}
 	var trials errgroup.Group
-	trials.SetLimit(max(o.Jobs, 1))
-	for _, m := range mutants {
+	for range min(max(o.Jobs, 1), len(mutants)) {
 		trials.Go(func() error {
-			output, err := sound.checkCatches(m, scratch)
-			if err == nil {
-				err = passes[m.test]()
+			w, err := newWorkspace(ctx, root, scratch)
+			if err != nil {
+				return err
 			}
-			if sound.ctx.Err() == nil {
+			for m := range todo {
+				output, err := w.checkCatches(m)
+				if err == nil {
+					err = controls[m.test].check(w, m.test)
+				}
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
 				report.add(m, output, err)
 			}
-			return sound.ctx.Err()
+			return nil
 		})
 	}
 	if err := trials.Wait(); err != nil {
 		return err
 	}
 	return report.conclude()
+}
+
+// control is the run of a test without a bug. There is one, however many mutants name the test.
+type control struct {
+	once sync.Once
+	err  error
+}
+
+func (c *control) check(w workspace, t test) error {
+	c.once.Do(func() { c.err = w.checkPasses(t) })
+	return c.err
 }
 
 func (o options) choose(root string) ([]mutant, error) {

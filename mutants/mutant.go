@@ -81,18 +81,18 @@ func parse(text []byte) (mutant, error) {
 	}, nil
 }
 
-// apply returns the mutant's file with the bug in it.
+// apply returns the mutant's file as it is, and with the bug in it.
 // Any white space matches any other, since gofmt realigns a line when its neighbours change.
-func (m mutant) apply(root string) (string, error) {
+func (m mutant) apply(root string) (sound, mutated string, err error) {
 	text, err := os.ReadFile(filepath.Join(root, m.file))
 	if err != nil {
-		return "", fmt.Errorf("it no longer applies: %w", err)
+		return "", "", fmt.Errorf("it no longer applies: %w", err)
 	}
 	source := string(text)
 	pattern := strings.Join(strings.Fields(regexp.QuoteMeta(m.old)), `\s+`)
 	places := regexp.MustCompile(pattern).FindAllStringIndex(source, -1)
 	if len(places) != 1 {
-		return "", fmt.Errorf("it no longer applies: its old text is in %s %d times: plant the same bug in the code as it is now", m.file, len(places))
+		return "", "", fmt.Errorf("it no longer applies: its old text is in %s %d times: plant the same bug in the code as it is now", m.file, len(places))
 	}
-	return source[:places[0][0]] + m.new + source[places[0][1]:], nil
+	return source, source[:places[0][0]] + m.new + source[places[0][1]:], nil
 }

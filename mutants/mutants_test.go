@@ -15,7 +15,7 @@ func TestEveryMutantAppliesAndNamesATest(t *testing.T) {
 	}
 	againstPromises, inWiring := 0, 0
 	for _, m := range mutants {
-		if _, err := m.apply(".."); err != nil {
+		if _, _, err := m.apply(".."); err != nil {
 			t.Errorf("mutants/bugs/%s.txtar: %v", m.name, err)
 		}
 		if !isInMakeTest(t, m.test) {
@@ -101,7 +101,7 @@ func TestOnlyATestThatFailsForTheBugCatchesIt(t *testing.T) {
 				"A bug.\n\nfile: toy/toy.go\ntest: ./toy "+c.test+"\n-- old --\n"+c.old+"\n-- new --\n"+c.new+"\n")
 
 			var printed strings.Builder
-			err := options{}.run(build{ctx: t.Context(), root: root}, &printed)
+			err := options{}.run(t.Context(), root, &printed)
 			if (err == nil) != (name == "caught") || !strings.Contains(printed.String(), c.want) {
 				t.Errorf("got %v, and want %q in:\n%s", err, c.want, &printed)
 			}

@@ -9,48 +9,62 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
 
-// A build is the repository's code, with or without a bug. The files on disk are never changed.
-type build struct {
+// A workspace is a copy of the repository, which holds one bug at a time.
+// Go's -overlay would spare the copy, but a test that builds with an overlay of its own would lose the bug.
+type workspace struct {
 	ctx  context.Context
 	root string
-	// overlay is a file for go's -overlay flag, or "" for the code as it is.
-	overlay string
 }
 
-// plant returns the build with a mutant in it, whose files it writes to a new folder under scratch.
-func (b build) plant(m mutant, scratch string) (build, error) {
-	source, err := m.apply(b.root)
-	if err != nil {
-		return b, err
-	}
+// notSources are the large things that a working tree gathers.
+var notSources = []string{".git", ".venv", "bin", "out"}
+
+// newWorkspace copies the repository at root to a new folder under scratch.
+func newWorkspace(ctx context.Context, root, scratch string) (workspace, error) {
 	folder, err := os.MkdirTemp(scratch, "")
 	if err != nil {
-		return b, err
+		return workspace{}, err
 	}
-	mutated := filepath.Join(folder, filepath.Base(m.file))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(b.root, m.file): mutated}})
-	b.overlay = filepath.Join(folder, "overlay.json")
-	if err := errors.Join(err, os.WriteFile(mutated, []byte(source), 0o600), os.WriteFile(b.overlay, overlay, 0o600)); err != nil {
-		return b, err
+	entries, err := os.ReadDir(root)
+	for _, entry := range entries {
+		from, to := filepath.Join(root, entry.Name()), filepath.Join(folder, entry.Name())
+		switch {
+		case slices.Contains(notSources, entry.Name()):
+		case entry.IsDir():
+			err = errors.Join(err, os.CopyFS(to, os.DirFS(from)))
+		case entry.Type().IsRegular():
+			err = errors.Join(err, copyFile(to, from))
+		}
 	}
-	// A test that builds the command would fail if that did not compile, which is no catch.
-	if output, err := b.command("build", "./...").CombinedOutput(); err != nil {
-		return b, fmt.Errorf("it does not compile: %w\n%s", err, output)
-	}
-	return b, nil
+	return workspace{ctx: ctx, root: folder}, err
 }
 
-// command prepares a go command. The overlay goes in the environment, so that it reaches the programs that tests build.
-func (b build) command(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(b.ctx, "go", arguments...)
-	command.Dir = b.root
-	if b.overlay != "" {
-		command.Env = append(command.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+b.overlay)
+func copyFile(to, from string) error {
+	text, err := os.ReadFile(from)
+	if err != nil {
+		return err
 	}
+	return os.WriteFile(to, text, 0o600)
+}
+
+// plant puts a mutant in the workspace, and returns the function that takes it out.
+func (w workspace) plant(m mutant) (remove func() error, err error) {
+	sound, mutated, err := m.apply(w.root)
+	if err != nil {
+		return nil, err
+	}
+	write := func(source string) error { return os.WriteFile(filepath.Join(w.root, m.file), []byte(source), 0o600) }
+	return func() error { return write(sound) }, write(mutated)
+}
+
+func (w workspace) command(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(w.ctx, "go", arguments...)
+	command.Dir = w.root
 	// go test leaves its tests running if it alone is ended.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
@@ -67,9 +81,9 @@ const (
 )
 
 // run runs one test. It has no outcome if it does not exist, does not compile or never ends.
-func (b build) run(t test) (result outcome, output string) {
+func (w workspace) run(t test) (result outcome, output string) {
 	// The exit code says less than the events do.
-	events, _ := b.command("test", "-json", "-count=1", "-vet=off", "-run", "^"+t.name+"$", t.pkg).CombinedOutput()
+	events, _ := w.command("test", "-json", "-count=1", "-vet=off", "-run", "^"+t.name+"$", t.pkg).CombinedOutput()
 	var printed strings.Builder
 	for line := range bytes.Lines(events) {
 		var event struct {
@@ -88,8 +102,8 @@ func (b build) run(t test) (result outcome, output string) {
 }
 
 // checkPasses returns an error unless a test passes. One that fails anyway can catch nothing.
-func (b build) checkPasses(t test) error {
-	switch result, output := b.run(t); result {
+func (w workspace) checkPasses(t test) error {
+	switch result, output := w.run(t); result {
 	case passed:
 		return nil
 	case failed:
@@ -104,12 +118,17 @@ func (b build) checkPasses(t test) error {
 var errSurvived = errors.New("it SURVIVED")
 
 // checkCatches returns an error unless a mutant's test fails once it is planted. It also returns what the test printed.
-func (b build) checkCatches(m mutant, scratch string) (output string, err error) {
-	planted, err := b.plant(m, scratch)
+func (w workspace) checkCatches(m mutant) (output string, err error) {
+	remove, err := w.plant(m)
 	if err != nil {
 		return "", err
 	}
-	switch result, output := planted.run(m.test); result {
+	defer func() { err = errors.Join(err, remove()) }()
+	// A test that builds the command would fail if that did not compile, which is no catch.
+	if output, err := w.command("build", "./...").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("it does not compile: %w\n%s", err, output)
+	}
+	switch result, output := w.run(m.test); result {
 	case failed:
 		return output, nil
 	case passed:
