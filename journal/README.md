@@ -60,6 +60,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [Huge pages only once they are full](a-hosts-memory.md)
 - [Overload costs lookups, not the host](a-host-under-overload.md)
+- [A full node evicts, and does not refuse](clients-that-hoard.md)
 - [A host rests between its chores](chores-beside-lookups.md)
 - [A host's rests made it stale](hosts-that-fell-behind.md)
 - [A host listens to one relay, and level hosts share a feed](one-relay-and-one-block.md)
@@ -97,3 +98,4 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs in the operator's tools](bugs-in-the-tools.md)
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
 - [The tests on two cores](tests-on-two-cores.md)
+- [Planted bugs, and what survived](planted-bugs.md)
