@@ -3,7 +3,7 @@
 **The problem.** The simulations run the core, and catch nearly anything in it. But they supply their own disk, clock, network and options, so nothing held the real ones to account.
 We wrote down 70 small bugs from reading the code, 48 of them in the wiring, and only then looked for tests that catch them.
 
-Each met the tests of its own package, those of the packages and simulations that use it, and the two to eight tests of `e2e` that bear on its promise. **23 survived: 22 in the wiring, and 1 in the core.**
+Each met the tests of its own package, those of its nearest users and simulations, and the two to eight tests of `e2e` that bear on its promise. **23 survived: 21 in the wiring, and 2 in the core.**
 The lab's tests were not tried, and would have caught some as root.
 
 | survived | why | now caught by |
