@@ -15,7 +15,11 @@ and after a restart that relay was still not ready a minute later.
 We chose 3, and a test showed what it missed. A receiver may be ahead of its sender, and have rows of a table that the sender gains only later. Those rows were
 never compared, so the sender would code against the wrong base. The sender now keeps one bit, "the receiver had tables that I lack", and begins the session again when it gains a table.
 
-Planted tables are empty, and loading an image skips empty tables. The catalog puts back the real ones.
+Planted tables are empty, so an image leaves out the empty tables that the catalog does not list. Loading an earlier release's image skips all empty tables.
+
+At first every image was loaded that way, and the catalog put back the real tables. That made deletes depend on a relay's saved catalog, which is only a cache.
+With 300 seeds the simulation, whose nodes have no catalog, found the hole. A table's last tombstone was dropped, and the relay restarted without the table.
+It then moved a host's frontier past the delete without comparing that table, and the host kept the deleted row.
 
 ## The other messages
 

@@ -93,6 +93,21 @@ func (c *Copy) prepareTables() {
 	}
 }
 
+// markUnrecordedTables lets the next image shed the tables that came from a node of an earlier release.
+func (c *Copy) markUnrecordedTables() {
+	known := c.node.Catalog()
+	if known == nil {
+		return
+	}
+	recorded := map[row.Table]bool{}
+	for _, id := range known.Tables {
+		recorded[id] = true
+	}
+	for _, table := range c.partition.Rows.Tables() {
+		table.Unrecorded = !recorded[table.ID()]
+	}
+}
+
 // TablesHeld lists the tables of which the node has live rows, and the partitions for which that list
 // is complete: those whose copies have caught up with a confirmed leader since they were loaded.
 func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {

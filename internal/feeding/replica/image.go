@@ -28,6 +28,7 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 		regions = slices.Clone(c.regions)
 	}
 	c.saving = c.partition.Changed
+	c.markUnrecordedTables()
 	c.mu.Unlock()
 	frontier, err := rows.Save(w, c.mu.RLocker())
 	for _, region := range regions {

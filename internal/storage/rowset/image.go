@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -39,7 +40,8 @@ var errClosed = errors.New("the partition was replaced while it was being saved"
 // that the set had at the start, which Save returns. It fails if any row is damaged.
 func (s *Set) Save(w io.Writer, lock sync.Locker) (row.Version, error) {
 	lock.Lock()
-	frontier, tables, discards := s.Frontier, s.tables, s.damage.discards
+	frontier, discards := s.Frontier, s.damage.discards
+	tables := slices.DeleteFunc(slices.Clone(s.tables), func(table *Table) bool { return table.Unrecorded && table.Len() == 0 })
 	lock.Unlock()
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(frontier))); err != nil {
 		return 0, err
@@ -141,6 +143,7 @@ func (l *loader) load() error {
 	l.set.Frontier = row.Version(l.word())
 	l.newest = l.set.Frontier
 	hasCeiling := false
+	var empty []row.Table
 	for id := row.Table(l.word()); id != 0; id = row.Table(l.word()) {
 		if id == restampedMark {
 			l.set.Restamped = row.Version(l.word())
@@ -155,7 +158,8 @@ func (l *loader) load() error {
 		}
 		count := l.word()
 		if count == 0 {
-			continue // an empty table is not worth keeping, and under older releases any receiver could add them
+			empty = append(empty, id)
+			continue
 		}
 		table := l.set.Table(id)
 		if count == dropMark {
@@ -172,7 +176,11 @@ func (l *loader) load() error {
 		return l.err
 	}
 	if !hasCeiling {
-		l.set.Ceiling = l.newest
+		// The image is of an earlier release, under which any receiver could add empty tables.
+		l.set.Ceiling, empty = l.newest, nil
+	}
+	for _, id := range empty {
+		l.set.Table(id)
 	}
 	if l.newest > l.set.Ceiling {
 		return fmt.Errorf("%w: it has version %d, and none above %d had been published", disk.ErrDamaged, l.newest, l.set.Ceiling)

@@ -49,10 +49,14 @@ func TestSnapshotRoundTrip(t *testing.T) {
 	}
 }
 
-func TestAnImageOfAnEarlierReleaseTakesItsCeilingFromItsRows(t *testing.T) {
-	image := sample(t, 30)
+// withoutCeiling makes an image into one of an earlier release.
+func withoutCeiling(image []byte) []byte {
 	const ceilingAt, endAt = 32, 16 // from the end
-	set, err := Load(bytes.NewReader(slices.Delete(image, len(image)-ceilingAt, len(image)-endAt)))
+	return slices.Delete(image, len(image)-ceilingAt, len(image)-endAt)
+}
+
+func TestAnImageOfAnEarlierReleaseTakesItsCeilingFromItsRows(t *testing.T) {
+	set, err := Load(bytes.NewReader(withoutCeiling(sample(t, 30))))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,17 +118,28 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
-func TestEmptyTablesAreShedOnLoading(t *testing.T) {
+func TestAnEmptyTableIsShedOnlyIfAReceiverMayHavePlantedIt(t *testing.T) {
 	set := New()
 	defer set.Close()
-	set.Table(row.NewTable("planted", row.FP32, 4))
-	set.Table(row.NewTable("dropped", row.FP32, 4)).Dropped = 7
-	loaded, err := Load(bytes.NewReader(save(t, set)))
-	if err != nil {
-		t.Fatal(err)
+	emptied, dropped := row.NewTable("emptied", row.FP32, 4), row.NewTable("dropped", row.FP32, 4)
+	set.Table(emptied)
+	set.Table(dropped).Dropped = 7
+	set.Table(row.NewTable("planted", row.FP32, 4)).Unrecorded = true
+	expect := func(image []byte, want ...row.Table) {
+		t.Helper()
+		loaded, err := Load(bytes.NewReader(image))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer loaded.Close()
+		var got []row.Table
+		for _, table := range loaded.Tables() {
+			got = append(got, table.ID())
+		}
+		if !slices.Equal(got, want) || loaded.Existing(dropped).Dropped != 7 {
+			t.Errorf("the tables are %v, want %v", got, want)
+		}
 	}
-	defer loaded.Close()
-	if tables := loaded.Tables(); len(tables) != 1 || tables[0].Dropped != 7 {
-		t.Errorf("%d tables were loaded, want only the one that was dropped", len(tables))
-	}
+	expect(save(t, set), dropped, emptied)
+	expect(withoutCeiling(save(t, set)), dropped)
 }

@@ -33,6 +33,9 @@ type Table struct {
 	// Dropped is the last version at which all its rows were deleted, or zero. It stands
 	// for a tombstone of every key. Invariant: each row of the table is newer.
 	Dropped row.Version
+	// Unrecorded says that the origin knows no such table, so that an image may leave it out while it is empty.
+	// Any other is kept. A sender compares only its own tables, and a receiver may still have the rows that were deleted.
+	Unrecorded bool
 }
 
 // New returns an empty set.
