@@ -1,6 +1,5 @@
-# A training site and two regions. Give every origin node and relay a copy.
-# Budgets and weights can be edited, and tables added, while the nodes run.
-# Once the origin nodes are running for the first time, run `freshet init` with it.
+# A training site and two regions. Give every origin node and relay a copy, start them, and run `freshet init`.
+# Budgets, weights and precisions can be edited, and tables added, while the nodes run.
 cluster: ranking
 
 staleness:
