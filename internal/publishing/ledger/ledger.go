@@ -9,6 +9,7 @@ package ledger
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,6 +173,11 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	// The original of a retry may have had the flag, if the table's precision has changed since.
 	if isRetry := version != next; isRetry || p.skipUnchanged {
 		l.removeUnchanged(version)
+		if slices.ContainsFunc(l.copies, (*replica.Copy).Damaged) {
+			// Our answer could differ from what the other members did. The entry is still applied,
+			// so that later ones get the right versions, and the trainer's retry is answered after a reload.
+			err = group.ErrNotLeader
+		}
 	}
 	if version == next {
 		l.issue(next)
@@ -180,7 +186,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 			held.Commit(now, next, l.writes[i])
 		}
 	}
-	return version, nil
+	return version, err
 }
 
 func (l *Ledger) issue(version row.Version) {

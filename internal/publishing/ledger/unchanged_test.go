@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 // writing returns an entry that sets rows 0, 1 and so on to the given values.
@@ -121,5 +122,15 @@ func TestReplayOverAnImageThatRanAheadLeavesTheSameRowsUnchanged(t *testing.T) {
 				t.Fatalf("seed %d: partition %d differs after the replay", seed, i)
 			}
 		}
+	}
+}
+
+func TestAMemberWithADamagedRowDoesNotSayWhichRowsAreUnchanged(t *testing.T) {
+	f := newFixture(t)
+	write := WithFlags(f.writing(Stamp{}, 5, 6), SkipUnchanged)
+	f.expectUnchanged(write, nil)
+	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { r.Value[0] ^= 1 })
+	if version, err := f.Apply(0, write); !errors.Is(err, group.ErrNotLeader) {
+		t.Errorf("it answered with version %d, under which the other members hold no row; error %v", version, err)
 	}
 }
