@@ -56,7 +56,8 @@ func (n *Node) Incidents(now time.Duration) error {
 		memory = fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", i.repairs)
 	}
 	if i.falseHost != "" && now-i.falseAt < rememberIncidents {
-		refill = fmt.Errorf("refused rows from host %s that were never published: find out why that host had them, and start it on an empty folder", i.falseHost)
+		refill = fmt.Errorf("refused rows from host %s that the origin has no record of. If the origin has lost data, that host may have the last copy: "+
+			"see `freshet salvage`. If not, find out why the host had them, and start it on an empty folder", i.falseHost)
 	}
 	return errors.Join(gap, memory, refill)
 }

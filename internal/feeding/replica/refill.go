@@ -269,7 +269,7 @@ func (c *Copy) judgeRefused(now time.Duration) {
 		madeUp := held.Version < offered.version
 		altered := held.Version == offered.version && !held.Deleted() && xxh3.Hash(held.Value) != offered.value
 		if madeUp || altered {
-			c.log.Error("a host offered a row that was never published", "host", offered.host, "table", offered.table, "id", offered.table.ID(offered.key))
+			c.log.Error("a host offered a row that the origin has no record of", "host", offered.host, "table", offered.table, "id", offered.table.ID(offered.key))
 			c.node.incidents.noteFalseRows(now, offered.host)
 			break
 		}

@@ -267,6 +267,16 @@ func (c *Checker) Refused() (refused []Refusal) {
 	return refused
 }
 
+// Foreign is those of Refused that are known to be of another cluster. A node
+// without an id turns every peer away, and cannot tell which of them are.
+func (c *Checker) Foreign() []Refusal {
+	own := c.ID()
+	if own == clusterid.None {
+		return nil
+	}
+	return slices.DeleteFunc(c.Refused(), func(r Refusal) bool { return r.ID == clusterid.None || own.Matches(r.ID) })
+}
+
 // CheckCaller returns why a client that was dealing with the given cluster must not be served here, or nil.
 func (c *Checker) CheckCaller(theirs clusterid.ID) error {
 	own := c.ID()

@@ -130,7 +130,7 @@ func (m *merger) warnOfRelaysAhead() {
 func countForeign(refused []idcheck.Refusal) *report.Trouble {
 	var foreign *report.Trouble
 	for _, peer := range refused {
-		if peer.ID == clusterid.None || peer.Role == replica.Origin {
+		if peer.Role == replica.Origin {
 			continue
 		}
 		if foreign == nil {

@@ -34,7 +34,7 @@ func (r *Relay) Run(ctx context.Context) {
 	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
-		said.Foreign = countForeign(r.node.Exchange.Cluster.Refused())
+		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
 		r.node.send(said)
 	})
 }
