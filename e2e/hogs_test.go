@@ -26,7 +26,7 @@ const (
 	servedWithin = 8 * time.Second
 )
 
-// startHogged runs a cluster without the race detector, which multiplies memory and allows only so many goroutines.
+// startHogged runs a cluster without the race detector, under which thousands of connections take a minute.
 func startHogged(t *testing.T) cluster {
 	plan := smallest()
 	plan.Binary = plainBinary

@@ -19,6 +19,8 @@ The lab's tests were not tried, and would have caught some as root.
 **What that showed.** Our tests wait for conditions so as not to depend on speed. That shows that good things happen, and never that a bad one does not.
 A promise needs a check that a slow machine can only help to pass: a publish takes *at least* so long, a host refuses when asked *no sooner* than the bound.
 
+Afterwards we wrote eight more of the same kinds, most of them smaller: a clock two seconds behind, one group too few in a share. The new tests caught all eight as they stood.
+
 **The test cache hid bugs too.** A relay that spent the whole budget first seemed to survive a test that does catch it. `go test` had answered "(cached)".
 `e2e` builds the command apart from the test, and imported the nodes to tell the cache so. But the linker drops code that nothing calls, so the test program was the same, byte for byte.
 Now `e2e` lists the source folders, which the cache does follow, and `make test` never takes a cached result for a cluster.

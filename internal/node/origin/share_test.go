@@ -12,19 +12,24 @@ func TestANodeThatIsHeldUpLosesItsShareOfTheBudget(t *testing.T) {
 	nodes := make(chan *origin, 3)
 	startWatchedOrigin(t, func(o *origin) { nodes <- o })
 	o := <-nodes
-	awaitShare := func(what string, wanted func(part float64) bool) {
-		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-			usage := o.exchange.Usage()
-			if len(usage) == 1 && wanted(usage[0].Share/usage[0].Budget) {
-				return
-			}
-			if time.Now().After(deadline) {
-				t.Fatalf("the node has not %s its share: %+v", what, usage)
-			}
+	part := func() float64 {
+		usage := o.exchange.Usage()
+		if len(usage) == 0 {
+			return 0
+		}
+		return usage[0].Share / usage[0].Budget
+	}
+	for deadline := time.Now().Add(time.Minute); part() < 0.1; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node never gained a share")
 		}
 	}
-	awaitShare("gained", func(part float64) bool { return part > 0.1 })
+	// A lease lasts 600 ms, after which the next leader may spend the share.
+	const lease = 600 * time.Millisecond
 	o.groups.do(func(*group.Node, time.Duration) {
-		awaitShare("lost", func(part float64) bool { return part < 0.01 })
+		time.Sleep(lease)
+		if left := part(); left > 0.01 {
+			t.Errorf("the node still has %.2f of the budget", left)
+		}
 	})
 }
