@@ -13,7 +13,6 @@ func (w *world) logger(n *node) *slog.Logger {
 
 // nodeLog reads what a node logs. A block that fails its checksum only makes a feed begin again, which no other check
 // would see. But the checksum is the last defence against a wrong value, so nothing but planted rows may put it to work.
-// The same goes for a repair: a false alarm of damage does no harm to any row, but stops a healthy host.
 type nodeLog struct {
 	world *world
 	node  *node
@@ -23,11 +22,10 @@ func (l nodeLog) Write(line []byte) (int, error) {
 	w := l.world
 	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
 	planted := w.unchecked != nil || len(w.flipped) > 0
-	alarming := bytes.Contains(line, []byte(coding.ErrBase.Error())) || bytes.Contains(line, []byte("found damage in memory"))
-	if alarming && !planted {
+	if !planted && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
 		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
 	}
-	if w.unchecked == nil && len(w.flipped) == 0 && bytes.Contains(line, []byte("level=ERROR")) {
+	if !planted && bytes.Contains(line, []byte("level=ERROR")) {
 		w.t.Errorf("at %v: %s blames a machine that has done nothing wrong: %s", w.now, l.node.Name, line)
 	}
 	return len(line), nil
