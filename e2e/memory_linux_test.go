@@ -42,30 +42,38 @@ func startWithUsers(t *testing.T) (cluster, *trainer) {
 	return c, trainer
 }
 
-// flip flips one bit of a user's row, wherever the node has that row in memory.
-func (c cluster) flip(node *local.Process, t *trainer, id uint64, bit int) {
-	c.t.Helper()
-	latest := t.latest(rowName{"users", id})
-	stored := byteorder.LittleEndian.AppendUint64(nil, uint64(usersTable.Key(id)))
-	stored = append(byteorder.LittleEndian.AppendUint64(stored, latest.version), latest.value...)
-	c.await(func() error {
-		c.must(node.Signal(syscall.SIGSTOP))
-		defer func() { c.must(node.Signal(syscall.SIGCONT)) }()
-		return flipInMemory(node.ID(), stored, bit)
-	})
+// storedRow is where a node has a row in memory.
+type storedRow struct {
+	node      *local.Process
+	contents  []byte
+	addresses []int64
 }
 
-func flipInMemory(process int, wanted []byte, bit int) error {
+// locate searches a node's memory for a user's row. That can take many seconds, so the node is left
+// running. If it were stopped, its feeds would break, and their new sessions would find any earlier flips.
+func (c cluster) locate(node *local.Process, t *trainer, id uint64) storedRow {
+	c.t.Helper()
+	latest := t.latest(rowName{"users", id})
+	contents := byteorder.LittleEndian.AppendUint64(nil, uint64(usersTable.Key(id)))
+	contents = append(byteorder.LittleEndian.AppendUint64(contents, latest.version), latest.value...)
+	found := storedRow{node: node, contents: contents}
+	c.await(func() (err error) {
+		found.addresses, err = search(node.ID(), contents)
+		return err
+	})
+	return found
+}
+
+func search(process int, wanted []byte) (addresses []int64, err error) {
 	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", process), os.O_RDWR, 0)
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", process))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer memory.Close()
-	outcome := fmt.Errorf("process %d does not hold the row", process)
 	for line := range strings.Lines(string(mappings)) {
 		var start, end int64
 		var access string
@@ -75,12 +83,43 @@ func flipInMemory(process int, wanted []byte, bit int) error {
 		contents := make([]byte, end-start)
 		_, _ = memory.ReadAt(contents, start) // what cannot be read holds no rows
 		for at := bytes.Index(contents, wanted); at >= 0; at = bytes.Index(contents, wanted) {
-			at += bit / 8
-			contents[at] ^= 1 << (bit % 8)
-			_, outcome = memory.WriteAt(contents[at:at+1], start+int64(at))
+			addresses = append(addresses, start+int64(at))
+			contents[at] ^= 1 // so that the search goes on
 		}
 	}
-	return outcome
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("process %d does not hold the row", process)
+	}
+	return addresses, nil
+}
+
+// flipAt flips one bit of the row, at each of its addresses that has not been reused since.
+func (c cluster) flipAt(stored storedRow, bit int) {
+	c.t.Helper()
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", stored.node.ID()), os.O_RDWR, 0)
+	c.must(err)
+	defer memory.Close()
+	c.must(stored.node.Signal(syscall.SIGSTOP))
+	defer func() { c.must(stored.node.Signal(syscall.SIGCONT)) }()
+	flipped := false
+	for _, address := range stored.addresses {
+		contents := make([]byte, len(stored.contents))
+		if _, err := memory.ReadAt(contents, address); err != nil || !bytes.Equal(contents, stored.contents) {
+			continue
+		}
+		_, err := memory.WriteAt([]byte{contents[bit/8] ^ 1<<(bit%8)}, address+int64(bit/8))
+		c.must(err)
+		flipped = true
+	}
+	if !flipped {
+		c.t.Fatalf("%s no longer has the row where it was found", stored.node.Name)
+	}
+}
+
+// flip flips one bit of a user's row, wherever the node has that row in memory.
+func (c cluster) flip(node *local.Process, t *trainer, id uint64, bit int) {
+	c.t.Helper()
+	c.flipAt(c.locate(node, t, id), bit)
 }
 
 // awaitUser waits until a host answers for a user. That first answer must be the row as it was last published.
@@ -131,11 +170,17 @@ func TestAHostServesNoFlippedBit(t *testing.T) {
 
 func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
 	c, trainer := startWithUsers(t)
-	c.flip(c.Relays["europe"][0], trainer, 1, versionBit+1)
-	c.flip(c.Relays["europe"][0], trainer, 2, keyBit+40)
-	c.flip(c.Relays["europe"][1], trainer, 3, valueBit+100)
-	c.flip(c.Hosts[0], trainer, 4, versionBit+61)
-	c.flip(c.Hosts[1], trainer, 5, versionBit+2)
+	// All five flip at once, so that nothing but the audit has the time to find them.
+	flips := map[int]storedRow{
+		versionBit + 1:  c.locate(c.Relays["europe"][0], trainer, 1),
+		keyBit + 40:     c.locate(c.Relays["europe"][0], trainer, 2),
+		valueBit + 100:  c.locate(c.Relays["europe"][1], trainer, 3),
+		versionBit + 61: c.locate(c.Hosts[0], trainer, 4),
+		versionBit + 2:  c.locate(c.Hosts[1], trainer, 5),
+	}
+	for bit, stored := range flips {
+		c.flipAt(stored, bit)
+	}
 	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
 	var mended uint64
