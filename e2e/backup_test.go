@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/tool/local"
+	movable "github.com/larkfeed/freshet/lab/binary"
 )
 
 func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
@@ -76,4 +80,71 @@ func hundredUsers(first uint64) (ids []uint64) {
 		ids = append(ids, first+id)
 	}
 	return ids
+}
+
+// The lost versions come from a clock that ran ahead, and the restored origin then issues versions on both sides of them.
+func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
+	plan := smallest()
+	var clock movable.Clock
+	plan.Binary, clock = withOriginClock(t)
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.must(clock.Set(time.Hour))
+	c.publishUsers(trainer, 1, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+
+	c.SetCut("europe", c.Origins, true)
+	c.must(clock.Set(0))
+	c.restartOn(backups, c.Origins...)
+	restarted := newTrainer(c.publisher("restarted"))
+	c.publishUsers(restarted, 2, hundredUsers(2000), nil)
+	c.must(clock.Set(2 * time.Hour))
+	c.publishUsers(restarted, 3, hundredUsers(2000), nil)
+	c.SetCut("europe", c.Origins, false)
+	c.awaitStatus(`europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.awaitEqual(trainer)
+}
+
+// The first override is lost with the restore, so the second would begin the same era, at a lower version.
+func TestAnOverrideGetsAboveAnEarlierOneThatWasLost(t *testing.T) {
+	plan := smallest()
+	var clock movable.Clock
+	plan.Binary, clock = withOriginClock(t)
+	c := start(t, plan)
+	host := c.Hosts[0]
+	witness := forwardWitness{c, slices.Concat(hundredUsers(0), hundredUsers(1000)), map[*local.Process][]uint64{}}
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+
+	for round, offset := range []time.Duration{0, -time.Hour} {
+		c.publishUsers(newTrainer(c.publisher(fmt.Sprint("lost-", round))), 2, hundredUsers(1000), nil)
+		witness.awaitOrigins(host)
+		c.must(clock.Set(offset))
+		c.restartOn(backups, c.Origins...)
+		c.awaitWhole()
+		c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+		c.mustCommand("override", "--accept-data-loss")
+		c.awaitStatus("All is well")
+		witness.awaitOrigins(host)
+	}
+}
+
+// No new term has issued a version, so the host sees only marks that are below its rows, as after a flipped bit.
+func TestAHostKeepsTheLastCopyWhileARestoredOriginIsIdle(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToMend()
+
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
+	c.awaitEqual(trainer)
 }

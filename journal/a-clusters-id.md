@@ -41,21 +41,29 @@ Versions follow the wall clock, so that lasted until the next publish.
 
 | option | why not |
 |---|---|
-| Remember in memory whom we refused | A publish before the relay reconnects, or a change of leader, defeats it. Kept only for a clock that ran ahead, where versions leave no gap. |
+| Remember in memory whom we refused | A publish before the relay reconnects, or a change of leader, defeats it. Kept only for copies that know no terms. |
 | Log a stop when a relay is seen ahead | One relay with a flipped bit would stop every region, and the trainer. Trust flows down. |
-| A term beside each frontier, as in Raft's log matching | A restored group uses the same terms again. A random number for each term would work, but every checkpoint and message would have to carry it. |
-| **Record the gap in versions at each election** | Chosen. Sixteen bytes an election, and it needs nothing that a relay did not already say. |
+| Raft's term beside each frontier | A restored group uses the same terms again. |
+| Record the gap in versions at each election (`aba8085`) | Built first, and lost: see below. |
+| **A random id for each term, kept by every copy** | Chosen. It is Couchbase's failover log, and close to PostgreSQL's timelines. |
 
-A restore begins with an election, so every lost version lies in such a gap, and a copy whose newest version is inside one has followed another log.
+**How the gaps lost.** A restore begins with an election, so we reasoned that every lost version lies between the last version of one term and the first of the next.
+That needed nothing in a relay's checkpoint, which is why we preferred it to ids. But it holds only if clocks run forward. An audit stepped the origin's clock 25 s ahead for 8 s, and restored
+a backup from before. The lost versions then lay *after* the gap, among those of the new term. A region that returned 30 s later was fed, served lost rows up to 138 s stale under a bound
+of 20 s, and gave 377 answers that went backward. An override that was itself lost did the same: the next one began the same era, below the region's rows, and status said that all was well.
 
-At first only the origin checked. That left a hole: with the relays wiped as well, the origin meets nobody who is ahead, and the audit reaches the hosts, which have the last copy.
-So the newest eight gaps also travel down each feed, and a receiver checks itself.
+**Ids.** A leader names its term in the log before it proposes anything else. The entry takes no version, so a member of an older release can skip it. Two copies
+compare the term of the lower of their highest versions. That one rule covers a receiver that is behind, a sender that is behind, and a deposed leader.
+It costs about 30 bytes each way at the start of a session, and about 15 for each term that a receiver has missed.
 
-At first we also checked the frontier and the mark each by itself. But the first gap of a cluster begins at zero, so a bit that flipped from one to zero in a relay's frontier,
-which used to cost one comparison, would have locked that relay out. Only the higher of the two counts.
+- **A term counts only from its first version.** Otherwise a backup that lacks nothing but an election would be taken for a loss.
+- **Every hop checks.** With the relays wiped as well, the origin meets nobody who is ahead, and the audit would reach the hosts, which have the last copy.
+- **A copy takes the history of whoever raises its highest version,** even an empty one. Keeping the old one would date rows from an older release to a term that had ended, and lock the copy out.
+- **An override covers only receivers below it,** never senders. A host on a lost override would otherwise take the restored origin for a sender that is behind, and its marks for proof.
+- **The next era is above any that a refused relay reported,** by at most eight, since that is a relay's word and there are only 1,844.
+- **An idle restored origin has no term to show.** A host that is ahead of it took its own rows for flipped bits, since later marks were below them, and would have discarded the last copy. It now tells the two apart by its frontier.
 
-It does not stop publishes, for the same reason as the second option. And it misses a copy that holds lost rows only above its frontier and has restarted since, which takes a backup
-younger than the region's lag. We thought of checking the highest version held, but a checkpoint from an older release can have a flipped version, which would then lock its region out.
+A loss does not stop publishes, for the same reason as the second option. An override still does not begin for hosts alone: the origin does not hear from them.
 
 ## Getting the rows back
 

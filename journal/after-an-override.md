@@ -13,7 +13,8 @@ So an override that lost nothing changes every version too. Nobody can know that
 
 **How far to jump.** The lost leader's clock may have been ahead by any amount, and the region that knows may be cut off. A margin would be a guess.
 Each override adds 10^16 instead, which is the year 2286 in microseconds, and the clock counts on within that era. If an override is itself lost in a second one,
-both begin the same era, and only the clocks order them.
+both begin the same era, and only the clocks order them. We first left it at that, and an audit broke two promises with it.
+Now such a region is [refused](a-clusters-id.md#a-backup-has-the-right-id), and the next override gets above it.
 
 ## Not sending the model again
 

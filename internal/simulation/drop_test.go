@@ -13,14 +13,14 @@ func (w *world) drop(table row.Table) {
 	if w.leader == nil {
 		return
 	}
-	w.version = w.version.Next(w.wallClock)
+	w.issue(w.version.Next(w.wallClock))
 	w.logf("%v is dropped at %d", table, w.version)
 	for _, h := range w.rows {
 		if h.table == table && h.newest().value != nil {
 			h.states = append(h.states, state{version: w.version, published: w.now})
 		}
 	}
-	w.log = append(w.log, entry{version: w.version, drop: table})
+	w.log = append(w.log, entry{version: w.version, terms: w.terms, drop: table})
 }
 
 func TestFaultsWhileTablesAreDroppedAndFilledAgain(t *testing.T) {

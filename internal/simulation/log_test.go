@@ -22,7 +22,9 @@ func (l nodeLog) Write(line []byte) (int, error) {
 	w := l.world
 	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
 	planted := w.unchecked != nil || len(w.flipped) > 0
-	if !planted && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
+	// Until an override has lost some of the log, all copies have one history.
+	parted := bytes.Contains(line, []byte("has followed another log")) && w.terms.Restamped == 0
+	if parted || !planted && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
 		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
 	}
 	if !planted && bytes.Contains(line, []byte("level=ERROR")) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	terms "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -14,6 +15,9 @@ type origin struct {
 	version row.Version
 	// issued has every version that a member has applied, even if an override has lost it since.
 	issued map[row.Version]bool
+	// terms is the log's. elected says that the next version begins another.
+	terms   terms.History
+	elected bool
 	// leader is the member that a quorum follows, or nil.
 	leader *node
 	// wallClock is the leader's, which may jump.
@@ -23,6 +27,7 @@ type origin struct {
 // entry is a publish, a drop, an override, or a note for one partition.
 type entry struct {
 	version  row.Version
+	terms    terms.History
 	writes   [partitions][]replica.Write
 	drop     row.Table
 	override bool
@@ -72,7 +77,15 @@ func (w *world) stepOrigin() {
 func (w *world) elect(n *node) {
 	w.logf("%s leads", n.Name)
 	w.applyLog(n, len(w.log))
-	w.leader = n
+	w.leader, w.elected = n, true
+}
+
+// issue moves the log on to a version.
+func (w *world) issue(version row.Version) {
+	if w.elected {
+		w.terms, w.elected = w.terms.Begin(terms.Term{ID: uint64(w.now) + 1, After: w.version}), false
+	}
+	w.version = version
 }
 
 func (w *world) follow(n *node) {
@@ -99,6 +112,7 @@ func (w *world) applyLog(n *node, end int) {
 		}
 		w.issued[e.version] = true
 		for p, writes := range e.writes {
+			n.replica.Copy(partition.ID(p)).SetHistory(e.terms, false)
 			if e.override {
 				n.replica.Copy(partition.ID(p)).CommitOverride(e.version)
 			}
@@ -115,8 +129,8 @@ func (w *world) publish(rows []*history) {
 	if w.leader == nil {
 		return
 	}
-	w.version = w.version.Next(w.wallClock)
-	e := entry{version: w.version}
+	w.issue(w.version.Next(w.wallClock))
+	e := entry{version: w.version, terms: w.terms}
 	for _, h := range rows {
 		if h.newest().version != w.version {
 			value := h.change(w.random, w.grid, w.version, w.now)

@@ -23,12 +23,14 @@ func (w *world) override(lost int) {
 		}
 	}
 	w.wallClock = w.wallClock.Add(-w.between(0, 5*time.Hour)) // the lost leader's clock was ahead
-	w.version = survivor.NextEra(w.wallClock)
+	w.version, w.terms, w.elected = survivor, w.terms.At(survivor).History, true
+	w.issue(survivor.NextEra(w.wallClock))
+	w.terms.Restamped = w.version
 	w.logf("an override goes back to %d, and on to %d", survivor, w.version)
 	for _, h := range w.rows {
 		h.states = append(h.states, state{version: w.version, value: h.states[h.at(survivor)].value, published: w.now})
 	}
-	w.log, w.leader = append(slices.Clone(w.log[:kept]), entry{version: w.version, override: true}), nil
+	w.log, w.leader = append(slices.Clone(w.log[:kept]), entry{version: w.version, terms: w.terms, override: true}), nil
 	for _, n := range w.withRole(replica.Origin) {
 		w.stop(n)
 		n.disk, n.images = disk.NewMemory(), nil

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -106,12 +107,15 @@ func (w *world) check() {
 // checkLeaps looks at every row when a frontier moves after standing still,
 // as it does at the start of a session. A hole made then is soon filled, and a sample would miss it.
 func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
+	if err := n.replica.Incidents(w.clock(n)); err != nil && strings.Contains(err.Error(), "holds publishes that the origin has lost") {
+		w.fatalf("%s raises a false alarm: %v", n.Name, err)
+	}
 	for p, status := range copies {
 		last := &n.frontiers[p]
 		if status.Frontier == last.version {
 			continue
 		}
-		// A copy at any other version may lie in a gap of the log, and be taken to hold what the origin has lost.
+		// A copy at any other version may be taken to hold what the origin has lost.
 		if !w.issued[status.Frontier] {
 			w.fatalf("%s has frontier %d, which was never issued", n.Name, status.Frontier)
 		}

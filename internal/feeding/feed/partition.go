@@ -17,8 +17,6 @@ import (
 type Partition struct {
 	Rows     *rowset.Set
 	Timeline *frontier.Timeline
-	// Gaps is the newest that the copy has heard of. It is replaced, never changed.
-	Gaps frontier.Gaps
 	// Changed counts the bytes written to Rows.
 	Changed int64
 	// Mended counts rows that were found damaged, or wrong or missing below the frontier.

@@ -99,7 +99,7 @@ func (c *Copy) handleChecked(now time.Duration, in *inbound, answer *wire.Checke
 	return nil
 }
 
-func (c *Copy) answerCheck(out *outbound, check *wire.Check) {
+func (c *Copy) answerCheck(now time.Duration, out *outbound, check *wire.Check) {
 	answer, err := out.sender.HandleCheck(check)
 	switch {
 	case err != nil:
@@ -107,6 +107,8 @@ func (c *Copy) answerCheck(out *outbound, check *wire.Check) {
 	case answer == nil:
 		out.notify()
 	case !c.partition.Rows.Damaged():
-		out.post(&wire.Message{Body: &wire.Message_Checked{Checked: answer}})
+		message := &wire.Message{Body: &wire.Message_Checked{Checked: answer}}
+		out.announce(now, message)
+		out.post(message)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -17,6 +18,8 @@ const retryAfter = 200 * time.Millisecond
 type inbound struct {
 	session
 	receiver *feed.Receiver
+	// announced is the last position that the sender has told of.
+	announced history.Position
 	// hurried is the last awaited time that the sender was told of.
 	hurried time.Duration
 	checking
@@ -51,7 +54,8 @@ func (c *Copy) subscribe(now time.Duration, peer *Peer) {
 	}
 	c.inbound = append(c.inbound, in)
 	peer.subscribed.Store(true)
-	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
+	position := c.position()
+	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))})
 }
 
 func (c *Copy) closeInbound(in *inbound) {
@@ -77,7 +81,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	defer c.repairIfDamaged(context.Now)
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
-		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe)
+		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe, decodePosition(message.Position))
 	case *wire.Message_Question:
 		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
 	case *wire.Message_Answer:
@@ -92,13 +96,19 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			return
 		}
 		in := c.inboundFrom(peer)
-		if in == nil || in.number != message.Session || !c.takeGaps(context.Now, in, message) {
+		if in == nil || in.number != message.Session {
+			return
+		}
+		sender, before := in.senderPosition(message), c.position()
+		if !sender.MayFeed(before) {
+			c.partFrom(context.Now, in, message.Position.GetCurrent())
 			return
 		}
 		if err := c.handleAsReceiver(in, context, incarnation, message); err != nil {
 			c.log.Warn("beginning a feed again", "from", peer.remote.Name, "error", err)
 			c.unsubscribe(in)
 		}
+		c.followHistory(sender, before.Highest)
 	}
 }
 

@@ -19,8 +19,8 @@ type incidents struct {
 	// falseHost is the last that offered a refill rows that were never published.
 	falseHost string
 	falseAt   time.Duration
-	// inGapUntil is a little after a copy last found that it holds what the origin has lost.
-	inGapUntil time.Duration
+	// lostLogUntil is a little after a copy last found that it holds what the origin has lost.
+	lostLogUntil time.Duration
 }
 
 func (i *incidents) noteRepair(now time.Duration) {
@@ -36,10 +36,10 @@ func (i *incidents) noteFalseRows(now time.Duration, host string) {
 	i.falseHost, i.falseAt = host, now
 }
 
-func (i *incidents) noteGap(now time.Duration) {
+func (i *incidents) noteLostLog(now time.Duration) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.inGapUntil = now + 5*retryAfterGap
+	i.lostLogUntil = now + 5*retryAfterParting
 }
 
 // Incidents says what a relay or host has lately come through and what to do about it, or returns nil.
@@ -47,9 +47,9 @@ func (n *Node) Incidents(now time.Duration) error {
 	i := &n.incidents
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	var gap, memory, refill error
-	if i.inGapUntil != 0 && now < i.inGapUntil {
-		gap = errors.New("holds publishes that the origin has lost, and takes no more: restart the origin on its newest folders, " +
+	var lostLog, memory, refill error
+	if i.lostLogUntil != 0 && now < i.lostLogUntil {
+		lostLog = errors.New("holds publishes that the origin has lost, and takes no more: restart the origin on its newest folders, " +
 			"or else `freshet salvage` this folder and then empty it")
 	}
 	if i.repairs > 0 && now-i.repairedAt < rememberIncidents {
@@ -59,5 +59,5 @@ func (n *Node) Incidents(now time.Duration) error {
 		refill = fmt.Errorf("refused rows from host %s that the origin has no record of. If the origin has lost data, that host may have the last copy: "+
 			"see `freshet salvage`. If not, find out why the host had them, and start it on an empty folder", i.falseHost)
 	}
-	return errors.Join(gap, memory, refill)
+	return errors.Join(lostLog, memory, refill)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
@@ -17,10 +18,12 @@ import (
 // leadership is the state of an origin's copy.
 type leadership struct {
 	leading bool
+	// termEnded says that the newest term of the history will issue no more versions.
+	termEnded bool
 	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
-	// nextComplaint spaces out the warnings of isBehind.
+	// nextComplaint spaces out the warnings of isBehind, and on other nodes those of partFrom.
 	nextComplaint time.Duration
 }
 
@@ -107,19 +110,27 @@ type Subscription struct {
 	Partition partition.ID
 	// Theirs is the highest version that the relay has heard of, and Own is this copy's frontier.
 	Theirs, Own row.Version
+	// Diverged says that the relay has followed another log, and that no override covers it.
+	Diverged bool
 }
 
 // isBehind reports whether a subscriber knows of versions that this origin copy lacks.
 // Either the copy has been deposed, or the origin has lost those versions. In the second case
 // the region would take new rows for old ones, and our marks for proof that it lacks
 // nothing. So it gets no session, and goes stale, until an operator overrides. Package lineage tells the two apart.
-func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe) bool {
+func (c *Copy) isBehind(now time.Duration, peer *Peer, request *wire.Subscribe, position history.Position) bool {
 	theirs, ours := row.Version(max(request.Frontier, request.Marked)), c.partition.Rows.Frontier
 	if c.options.Self.Role != Origin {
 		return false
 	}
-	s := Subscription{Relay: peer.remote.Name, Partition: c.id, Theirs: theirs, Own: ours}
-	if admitted := c.options.Admit == nil || c.options.Admit(now, s); admitted && theirs <= ours {
+	// Rows above the relay's frontier count too. But nobody else issues versions in our own term, so
+	// there one that is above ours is a flipped bit, which our marks will show up; see checkCeiling.
+	own, term := c.position(), position.Term()
+	if inOurTerm := !c.termEnded && term == own.Term(); !inOurTerm && term != (history.Term{}) {
+		theirs = max(theirs, position.Highest)
+	}
+	s := Subscription{Relay: peer.remote.Name, Partition: c.id, Theirs: theirs, Own: ours, Diverged: !own.MayFeed(position)}
+	if admitted := c.options.Admit == nil || c.options.Admit(now, s); admitted && !s.Diverged && theirs <= ours {
 		return false
 	}
 	if now-c.asOf() < lagging && now >= c.nextComplaint {

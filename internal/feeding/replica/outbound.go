@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -41,7 +41,7 @@ type outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
-	gapsSent frontier.Gaps
+	announcing
 
 	// These are guarded by the peer's lock; see queue.go.
 	waiting [lanes]bool   // whether the session is in each lane's queue
@@ -67,12 +67,13 @@ func (c *Copy) mayFeed(remote Identity) bool {
 	}
 }
 
-func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe) {
+func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe, theirs history.Position) {
 	if old := c.outboundTo(s.peer); old != nil {
 		c.closeOutbound(old, keepForSibling)
 	}
 	out := &outbound{session: s, claimed: row.Version(request.Frontier), preferred: request.Preferred}
-	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request) || !c.attachFeed(out) {
+	out.receiverHighest = theirs.Highest
+	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request, theirs) || !c.attachFeed(out) {
 		s.post(endMessage())
 		return
 	}
@@ -145,7 +146,7 @@ func (c *Copy) handleAsSender(now time.Duration, out *outbound, message *wire.Me
 	case *wire.Message_Unsubscribe:
 		c.closeOutbound(out, keepForSibling)
 	case *wire.Message_Check:
-		c.answerCheck(out, body.Check)
+		c.answerCheck(now, out, body.Check)
 	case *wire.Message_Hurry:
 		c.hurry(now, out)
 	case *wire.Message_Reads:
@@ -211,7 +212,7 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 		out.address(message)
 	}
 	if len(messages) > before {
-		out.attachGaps(messages[before])
+		out.announce(t.now, messages[before])
 	}
 	out.noteLateness(t.now)
 	if t.pace.Serving && c.restored {

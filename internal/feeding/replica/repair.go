@@ -49,8 +49,10 @@ const ceilingDelay = 5 * time.Second
 // So a sample is dated not by the tick that takes it, but by the next.
 type ceilingSample struct {
 	version row.Version
-	dated   bool
-	at      time.Duration
+	// frontier is the copy's at the same time.
+	frontier row.Version
+	dated    bool
+	at       time.Duration
 }
 
 // checkCeiling holds the ceiling to the origin's own word. The ceiling follows the rows that
@@ -60,14 +62,17 @@ func (c *Copy) checkCeiling(now time.Duration) {
 	rows, timeline, sample := c.partition.Rows, c.partition.Timeline, &c.sampledCeiling
 	switch {
 	case sample.version == 0:
-		*sample = ceilingSample{version: rows.Ceiling}
+		*sample = ceilingSample{version: rows.Ceiling, frontier: min(rows.Frontier, rows.Ceiling)}
 	case !sample.dated:
 		sample.dated, sample.at = true, now
 	case len(timeline.After(sample.at+ceilingDelay)) > 0:
-		if sample.version > timeline.Newest() {
+		if sample.frontier > timeline.Newest() {
+			// No flipped row moves a frontier. The origin has lost these rows, and has issued nothing since, so no term shows it yet.
+			c.node.incidents.noteLostLog(now)
+		} else if sample.version > timeline.Newest() {
 			// Sound rows that have arrived since the last mark go too, and are fetched again.
 			rows.LowerCeiling(timeline.Newest())
 		}
-		*sample = ceilingSample{version: rows.Ceiling}
+		*sample = ceilingSample{version: rows.Ceiling, frontier: min(rows.Frontier, rows.Ceiling)}
 	}
 }

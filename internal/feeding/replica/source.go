@@ -22,6 +22,8 @@ const (
 type sources struct {
 	retryAt     map[*Peer]time.Duration
 	refillStage refillStage
+	// forsaken is whether the origin's marks reach only senders of another history.
+	forsaken steady[bool]
 	// refused is some of the rows that a refill did not accept. All had arrived by fetchedAt.
 	refused   []refusedRow
 	fetchedAt time.Duration

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -10,14 +11,22 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/internal/publishing/lineage"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 // admit keeps out a relay that holds publishes which this origin has lost.
 func (o *origin) admit(now time.Duration, s replica.Subscription) bool {
-	record := o.ledgers[s.Partition.Group(o.shape.Groups)].Lineage()
-	return record.Admit(now, lineage.Subscriber{Relay: s.Relay, Partition: s.Partition}, s.Theirs, s.Own)
+	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
 }
+
+func termEntry() []byte { return ledger.TermEntry(randomTermID()) }
+
+func (o *origin) overrideEntry(group int) []byte {
+	return ledger.OverrideEntry(time.Now(), randomTermID(), o.ledgers[group].Refusals().LostEra())
+}
+
+// randomTermID is never zero.
+func randomTermID() uint64 { return rand.Uint64() | 1 }
 
 // AcceptLoss is part of the MembershipService.
 func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRequest) (*freshetv1.AcceptLossResponse, error) {
@@ -27,7 +36,7 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRe
 	response := &freshetv1.AcceptLossResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range node.Terms() {
-			ahead := o.ledgers[number].Lineage().Ahead(now)
+			ahead := o.ledgers[number].Refusals().Ahead(now)
 			if len(ahead) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
 				node.RecordOverride(int(number))
 				response.Outcomes[number] = "goes on from its own rows, which replace the newer ones of " + strings.Join(ahead, ", ")

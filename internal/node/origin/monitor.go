@@ -47,7 +47,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
 		}
 		if s.Leading {
-			g.RelaysAhead = o.ledgers[s.Group].Lineage().Ahead(clock.Now())
+			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())
 		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")

@@ -172,7 +172,8 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		CheckpointBytes: checkpointBytes,
 		LongestRest:     3 * o.watcher.Current().Staleness.Target, // as on relays and hosts
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
-		OverrideEntry:   func() []byte { return ledger.OverrideEntry(time.Now()) },
+		OverrideEntry:   o.overrideEntry,
+		TermEntry:       termEntry,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})
 }

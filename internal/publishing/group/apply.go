@@ -21,7 +21,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	if m.roster.voters() < 2 {
 		return fmt.Errorf("%w: it has one voter, and a publish needs two disks", ErrBusy)
 	}
-	if err := m.raft.Propose(entry); err != nil {
+	if !m.nameTerm(now) || m.raft.Propose(entry) != nil {
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
 	}
 	if done != nil {
@@ -29,6 +29,16 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	}
 	m.drive(now)
 	return nil
+}
+
+// nameTerm reports whether the member leads, and has its term's entry in the log.
+func (m *member) nameTerm(now time.Duration) bool {
+	r := m.reign
+	if r != nil && !r.named && m.raft.Propose(m.node.options.TermEntry()) == nil {
+		r.named = true
+		m.drive(now)
+	}
+	return r != nil && r.named && m.reign == r
 }
 
 // restingBytes is the most that a follower lets gather.
@@ -73,11 +83,7 @@ func (m *member) apply(message *raftpb.Message) {
 	}
 	m.onMachine(func(now time.Duration) {
 		for i, e := range entries {
-			if e.GetType() != raftpb.EntryNormal {
-				continue
-			}
-			if len(e.Data) == 0 {
-				m.machine.BeginTerm()
+			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 				continue
 			}
 			if result, err := m.machine.Apply(now, e.Data); waiting[i] != nil {

@@ -3,6 +3,7 @@ package group_test
 import (
 	"bytes"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,13 @@ func TestAMemberThatCopiedWrongRowsIsNoSecondWitness(t *testing.T) {
 		copier.start()
 		for range 2 {
 			w.run(20 * time.Second)
+			// A follower applies entries in bulk, so at any one moment it may be a few behind.
+			w.await(2*time.Second, func() string {
+				if how := keeper.process.watchers[0].differs(); strings.HasPrefix(how, "it has applied") {
+					return how
+				}
+				return ""
+			})
 			if s := keeper.process.status(0); !s.Disputed || s.Voters < 3 || keeper.process.watchers[0].differs() != "" {
 				w.violate("the member with the right rows has status %+v", s)
 			}

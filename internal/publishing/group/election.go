@@ -39,6 +39,8 @@ type reign struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
+	// named says that Options.TermEntry has been proposed.
+	named bool
 	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.
 	leaseEnd time.Duration
 	leased   bool
@@ -132,6 +134,10 @@ func (m *member) established() bool { return m.reign != nil && m.handed.Term == 
 
 func (m *member) lead(now time.Duration) {
 	r := m.reign
+	m.nameTerm(now) // even if it has nothing to propose, so that the machine knows that the last term has ended
+	if m.reign != r {
+		return
+	}
 	for id, progress := range m.progress() {
 		if progress.State == tracker.StateSnapshot {
 			m.raft.ReportSnapshot(id, raft.SnapshotFailure) // so that the offer is repeated until it is needless

@@ -65,7 +65,7 @@ func (h *history) leased(p *process, until time.Duration) {
 
 // first sees an entry the first time that any member applies it.
 func (h *history) first(entry []byte, version uint64, err error) {
-	if entry[0] == ledger.OverrideEntry(time.Time{})[0] {
+	if entry[0] == ledger.OverrideEntry(time.Time{}, 0, 0)[0] {
 		h.counts["overrides recorded"]++
 		for key, r := range h.rows {
 			if !r.Deleted() {

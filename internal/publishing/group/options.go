@@ -71,7 +71,9 @@ type Options struct {
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
 	AuditEvery time.Duration
 	// OverrideEntry returns an entry that tells a machine of an override. Each must differ from the last.
-	OverrideEntry func() []byte
+	OverrideEntry func(group int) []byte
+	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
+	TermEntry func() []byte
 }
 
 // World is everything that takes time. Send and Go never block.
@@ -106,8 +108,6 @@ type Machine interface {
 	// Apply takes a committed entry. Its results go to the proposer, and must be
 	// the same on every member.
 	Apply(now time.Duration, entry []byte) (uint64, error)
-	// BeginTerm takes the empty entry with which a leader begins. It may be called at other places too, but alike on every member.
-	BeginTerm()
 	// Confirm says that all that was committed before asOf has been applied.
 	Confirm(asOf time.Duration)
 	SetLeading(leading bool)

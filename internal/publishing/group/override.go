@@ -15,7 +15,7 @@ import (
 // RecordOverride has an override recorded in a group's log, by whichever member leads now or next.
 func (n *Node) RecordOverride(group int) {
 	if g := n.groups[group]; g.override == nil {
-		g.override = n.options.OverrideEntry()
+		g.override = n.options.OverrideEntry(group)
 	}
 }
 

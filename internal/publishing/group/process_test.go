@@ -65,10 +65,14 @@ func (m *machine) start() {
 		Target: time.Minute, Bound: 2 * time.Minute, Log: slog.New(slog.DiscardHandler),
 	})
 	m.replicas = append(m.replicas, rows)
+	termIDs := rand.New(rand.NewPCG(uint64(m.now), uint64(m.name[1])))
 	options := group.Options{
 		Name: m.name, Nodes: m.names, MayFound: true, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
-		OverrideEntry: func() []byte { return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1]))) },
+		OverrideEntry: func(int) []byte {
+			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)
+		},
+		TermEntry: func() []byte { return ledger.TermEntry(termIDs.Uint64()) },
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
@@ -34,16 +34,17 @@ type image struct {
 }
 
 type summary struct {
-	Version row.Version
-	Writers []writer
-	Catalog *catalog.Catalog
-	Gaps    frontier.Gaps      `json:",omitempty"`
-	Grids   []precision.Record `json:",omitempty"`
+	Version  row.Version
+	Writers  []writer
+	Catalog  *catalog.Catalog
+	History  history.History
+	NextTerm uint64             `json:",omitempty"`
+	Grids    []precision.Record `json:",omitempty"`
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
-	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), Gaps: l.lineage.Gaps(), Grids: l.Grids()}
+	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
 
@@ -89,7 +90,6 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.setVersion(saved.Version)
-	l.lineage.Reset(saved.Gaps)
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.record(saved.Catalog)
@@ -98,7 +98,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 			return fmt.Errorf("partition %d: %w", l.partition(i), err)
 		}
 	}
-	l.announceGaps()
+	l.setHistory(saved.History, saved.NextTerm)
 	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
 		return errors.Join(fmt.Errorf("group %d does not end after its last partition", l.group), err)
 	}

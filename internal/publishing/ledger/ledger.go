@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -42,8 +43,11 @@ type Ledger struct {
 	version, versionCopy row.Version
 	writers              *writers
 	catalog              atomic.Pointer[catalog.Catalog]
-	lineage              lineage.Lineage
 	leading              bool
+	history              history.History
+	// nextTerm is the id of a term that has issued no version yet, or zero.
+	nextTerm uint64
+	refusals lineage.Refusals
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
 	noteAt   time.Duration
@@ -103,7 +107,8 @@ func (l *Ledger) Drop() {
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
-	l.lineage.Reset(nil)
+	l.history, l.nextTerm = history.History{}, 0
+	l.refusals.Forget()
 	l.grids.Store(nil)
 	l.sampler.SetCurrent(l.group, false)
 	l.incarnation++
@@ -135,6 +140,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return l.dropTable(now, body)
 	case kindCatalog:
 		return 0, l.applyCatalog(body)
+	case kindTerm:
+		return 0, l.nameTerm(body)
 	case kindOverride:
 		return l.override(body)
 	case kindNotes:
@@ -189,25 +196,8 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	return version, err
 }
 
-func (l *Ledger) issue(version row.Version) {
-	l.setVersion(version)
-	if l.lineage.Issue(version) {
-		l.announceGaps()
-	}
-}
-
-func (l *Ledger) announceGaps() {
-	gaps := l.lineage.Gaps()
-	for _, held := range l.copies {
-		held.AddGaps(gaps)
-	}
-}
-
-// BeginTerm is part of group.Machine.
-func (l *Ledger) BeginTerm() { l.lineage.BeginTerm(l.version) }
-
-// Lineage may be used off the lane.
-func (l *Ledger) Lineage() *lineage.Lineage { return &l.lineage }
+// Refusals may be used off the lane.
+func (l *Ledger) Refusals() *lineage.Refusals { return &l.refusals }
 
 func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	p, err := parsePublish(body)
@@ -255,7 +245,7 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 		return
 	}
 	l.exact = true
-	l.lineage.Confirm(l.version, asOf)
+	l.refusals.Confirm(l.version, asOf)
 	l.sampler.SetCurrent(l.group, true)
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)

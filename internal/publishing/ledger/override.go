@@ -5,23 +5,43 @@ import (
 	"time"
 )
 
-// kindOverride is followed by 8 bytes: the wall clock, in nanoseconds.
+// kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, and an era.
+// In older logs it has only the first.
 const kindOverride = 20
 
-// OverrideEntry returns the entry that follows an override. It begins a new era of versions, and
-// stamps every row again, so that regions which hold what was lost go forward to what is left.
-func OverrideEntry(wall time.Time) []byte {
-	return binary.LittleEndian.AppendUint64([]byte{kindOverride}, uint64(wall.UnixNano()))
+// maxLostEras is how many eras one override can skip. The era to get above is a relay's
+// word, and a version has room for only 1,844. A region that is further ahead needs another override.
+const maxLostEras = 8
+
+// OverrideEntry returns the entry that follows an override. It begins a new term and a new era of versions,
+// and stamps every row again, so that regions which hold what was lost go forward to what is left.
+// The id must be random. lostEra is the highest that a region is known to have reached by a lost log, or zero.
+func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
+	entry := []byte{kindOverride}
+	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra} {
+		entry = binary.LittleEndian.AppendUint64(entry, word)
+	}
+	return entry
 }
 
 func (l *Ledger) override(body []byte) (uint64, error) {
-	if len(body) != 8 {
+	if len(body) != 8 && len(body) != 24 {
 		return 0, errMalformed
 	}
-	l.setVersion(l.version.NextEra(time.Unix(0, int64(binary.LittleEndian.Uint64(body)))))
-	for _, held := range l.copies {
-		held.CommitOverride(l.version)
+	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
+	if len(body) == 24 {
+		l.nextTerm = binary.LittleEndian.Uint64(body[8:])
+		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
 	}
-	l.lineage.Reset(nil) // not before: a region must meet only the new era
-	return uint64(l.version), nil
+	version := l.version.NextEra(wall)
+	for version.Era() <= era {
+		version = version.NextEra(wall)
+	}
+	l.history.Restamped = version
+	l.issue(version)
+	for _, held := range l.copies {
+		held.CommitOverride(version)
+	}
+	l.refusals.Forget() // not before: a region must meet only the new era
+	return uint64(version), nil
 }

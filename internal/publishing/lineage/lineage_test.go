@@ -4,28 +4,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-var relay = Subscriber{Relay: "europe-1"}
+func subscription(theirs, own row.Version) replica.Subscription {
+	return replica.Subscription{Relay: "europe-1", Theirs: theirs, Own: own}
+}
 
-func TestOnlyVersionsThatTheLogSkippedAreRefused(t *testing.T) {
-	var before, l Lineage
-	before.BeginTerm(0)
-	before.Issue(100)
-	before.Issue(101)
-	before.BeginTerm(101) // restored from a backup, and then restarted again
-	l.Reset(before.Gaps())
-	l.BeginTerm(101)
-	l.Issue(900)
-	l.Issue(950)
-	for at, want := range map[row.Version]bool{0: true, 101: true, 102: false, 251: false, 899: false, 900: true, 950: true} {
-		if got := l.Admit(0, relay, at, 950); got != want || (len(l.Ahead(0)) == 0) != want {
-			t.Errorf("%d: admitted is %v, and ahead are %v", at, got, l.Ahead(0))
-		}
+func TestARelayOfAnotherHistoryIsReportedUntilAnOverride(t *testing.T) {
+	var l Refusals
+	diverged := subscription(row.Version(0).NextEra(time.Unix(1, 0)), 1<<62)
+	diverged.Diverged = true
+	if l.Admit(0, diverged) || len(l.Ahead(0)) != 1 || l.LostEra() != 1 {
+		t.Errorf("ahead are %v, up to era %d", l.Ahead(0), l.LostEra())
 	}
-	l.Reset(nil)
-	if !l.Admit(0, relay, 251, 950) {
+	l.Forget()
+	diverged.Diverged = false
+	if !l.Admit(0, diverged) || l.LostEra() != 0 {
 		t.Error("an override did not let the region in")
 	}
 }
@@ -34,8 +30,8 @@ func TestARelayAheadOfALeaderProvesALossOnlyOnceThatLeaderIsConfirmed(t *testing
 	const at = 105
 	// A deposed leader catches up before it is confirmed again. A restored one is confirmed as it is.
 	for confirmed, lost := range map[row.Version]bool{105: false, 101: true} {
-		var l Lineage
-		if l.Admit(2*time.Second, relay, at, 101) {
+		var l Refusals
+		if l.Admit(2*time.Second, subscription(at, 101)) {
 			t.Fatal("a relay that is ahead was admitted")
 		}
 		l.Confirm(101, time.Second) // from before the relay spoke
@@ -43,8 +39,8 @@ func TestARelayAheadOfALeaderProvesALossOnlyOnceThatLeaderIsConfirmed(t *testing
 			t.Error("an old confirmation was taken for proof")
 		}
 		l.Confirm(confirmed, 3*time.Second)
-		// The group's versions pass the relay's, and leave no gap.
-		if admitted := l.Admit(4*time.Second, relay, at, 110); admitted == lost {
+		// The group's versions pass those of a relay that knows no terms.
+		if admitted := l.Admit(4*time.Second, subscription(at, 110)); admitted == lost {
 			t.Errorf("confirmed at %d: admitted is %v", confirmed, admitted)
 		}
 	}

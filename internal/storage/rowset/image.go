@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -15,11 +16,12 @@ import (
 // An image is a set's saved form, in little-endian words and values. Whatever carries
 // it, a checkpoint or a Raft snapshot, checks it for damage.
 //
-//	| frontier | run ... | drop ... | restamped? | ceilingMark | ceiling | 0 | horizon |
+//	| frontier | run ... | drop ... | restamped? | term ... | ceilingMark | ceiling | 0 | horizon |
 //	run: | table | count | row ... |
 //	row: | key | version | 4 bytes: length, 0 if deleted | value |
 //	drop: | table | dropMark | version |
 //	restamped: | restampedMark | version |
+//	term: | termMark | id | after | the history's restamped |
 
 const (
 	// dropMark stands where a run has its count.
@@ -28,6 +30,8 @@ const (
 	ceilingMark = 1<<64 - 1
 	// restampedMark does too, after an override.
 	restampedMark = 1<<64 - 2
+	// termMark does too, for each term of the history.
+	termMark = 1<<64 - 3
 )
 
 // runBytes is about how much is copied under the lock at a time.
@@ -75,6 +79,9 @@ func (s *Set) ending(frontier row.Version) (end []byte) {
 	}
 	if s.Restamped != 0 && s.Restamped <= frontier {
 		words = append(words, restampedMark, uint64(s.Restamped))
+	}
+	for _, term := range s.History.Terms {
+		words = append(words, termMark, term.ID, uint64(term.After), uint64(s.History.Restamped))
 	}
 	for _, word := range append(words, ceilingMark, uint64(s.Ceiling), 0, uint64(min(s.Horizon, frontier))) {
 		end = binary.LittleEndian.AppendUint64(end, word)
@@ -147,6 +154,11 @@ func (l *loader) load() error {
 	for id := row.Table(l.word()); id != 0; id = row.Table(l.word()) {
 		if id == restampedMark {
 			l.set.Restamped = row.Version(l.word())
+			continue
+		}
+		if id == termMark {
+			l.set.History = l.set.History.Begin(history.Term{ID: l.word(), After: row.Version(l.word())})
+			l.set.History.Restamped = row.Version(l.word())
 			continue
 		}
 		if id == ceilingMark {

@@ -3,6 +3,7 @@
 package rowset
 
 import (
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
@@ -19,6 +20,8 @@ type Set struct {
 	Restamped row.Version
 	// Ceiling is the highest version that has come from upstream. No row is newer.
 	Ceiling row.Version
+	// History says which terms issued the versions up to the ceiling.
+	History history.History
 
 	tables []*Table
 	byID   map[row.Table]*Table

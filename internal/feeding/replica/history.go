@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// After an origin is restored from a backup, some copies have followed a log that is lost, and
+// others the present one. Neither kind may take anything from the other, at any hop. So a sender
+// announces its position (see package history) ahead of the first row or mark of each term, and the
+// receiver judges it before every message. The origin also judges those that subscribe, in order to report them.
+//
+// Invariant: a copy's history, unless it is empty, names the term that issued its highest version.
+// So a copy takes on the history of whichever sender raises that version, even an empty one from an older release.
+
+const (
+	// retryAfterParting is how long a receiver waits to ask a sender of another history again.
+	retryAfterParting = 2 * time.Second
+	// The origin's marks reach all that follow its present log. A copy is current for so long after each.
+	currentFor = 5 * time.Second
+)
+
+// SetHistory tells an origin's copy of its group's terms. Call it before committing the first version of each.
+// ended says that a later term has begun, and has issued no version yet.
+func (c *Copy) SetHistory(h history.History, ended bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.partition.Rows.History = h
+		c.termEnded = ended
+	}
+}
+
+func (c *Copy) position() history.Position {
+	rows := c.partition.Rows
+	position := rows.History.At(max(rows.Ceiling, c.partition.Timeline.Newest()))
+	position.Restamped = max(position.Restamped, rows.Restamped)
+	return position
+}
+
+func (c *Copy) isCurrent(now time.Duration) bool {
+	return len(c.partition.Timeline.After(now-currentFor)) > 0
+}
+
+// announcing is a sender's part.
+type announcing struct {
+	// receiverHighest is from the subscription. The receiver needs no term that had ended by then.
+	receiverHighest row.Version
+	announced       history.Term
+}
+
+// announce puts the copy's position on a message, if it has entered another term since the last announcement.
+func (out *outbound) announce(now time.Duration, message *wire.Message) {
+	position := out.copy.position()
+	if position.Term() == out.announced {
+		return
+	}
+	message.Position = encodePosition(position.Since(min(out.receiverHighest, position.Highest)))
+	message.Position.Current = out.copy.isCurrent(now)
+	if !overtakes(message) {
+		out.announced = position.Term()
+	}
+}
+
+// overtakes reports whether a message can raise its receiver's highest version, and yet does not keep
+// its place among the session's rows. A position on such a message holds for that message alone.
+func overtakes(message *wire.Message) bool { return message.GetChecked() != nil }
+
+// senderPosition returns where a session's sender stood, at least, when it made a message.
+func (in *inbound) senderPosition(message *wire.Message) history.Position {
+	position := in.announced
+	if message.Position != nil {
+		position = decodePosition(message.Position)
+	}
+	if !overtakes(message) {
+		in.announced = position
+	}
+	position.Highest = max(position.Highest, in.receiver.SenderFrontier)
+	return position
+}
+
+// followHistory takes on a sender's history, if its message has raised the copy's highest version into another term.
+func (c *Copy) followHistory(sender history.Position, before row.Version) {
+	rows, highest := c.partition.Rows, c.position().Highest
+	if highest > before && rows.History.TermOf(highest) != sender.TermOf(highest) {
+		rows.History, c.forsaken = rows.History.Join(sender.History), steady[bool]{}
+	}
+}
+
+// partFrom ends a session whose sender has followed another log. Only the copy that is on the lost one should raise the alarm.
+func (c *Copy) partFrom(now time.Duration, in *inbound, senderIsCurrent bool) {
+	c.unsubscribe(in)
+	c.retryAt[in.peer] = now + retryAfterParting
+	if now >= c.nextComplaint {
+		c.nextComplaint = now + time.Minute
+		c.log.Warn("a sender has followed another log, and is not listened to; if that lasts, see `freshet status`", "from", in.peer.remote.Name)
+	}
+	// For a while after a loss, a sender on the lost log looks current too.
+	forsaken := senderIsCurrent && !c.isCurrent(now)
+	if lasted := c.forsaken.follow(now, forsaken, currentFor); forsaken && lasted {
+		c.node.incidents.noteLostLog(now)
+	}
+}
+
+func encodePosition(position history.Position) *wire.Position {
+	encoded := &wire.Position{Restamped: uint64(position.Restamped)}
+	var previous row.Version
+	for _, term := range position.Terms {
+		encoded.Ids = append(encoded.Ids, term.ID)
+		encoded.Afters = append(encoded.Afters, uint64(term.After-previous))
+		previous = term.After
+	}
+	encoded.Highest = uint64(position.Highest - previous)
+	return encoded
+}
+
+// decodePosition returns the zero Position for one that is absent or malformed.
+func decodePosition(encoded *wire.Position) history.Position {
+	var position history.Position
+	if encoded == nil || len(encoded.Ids) != len(encoded.Afters) || len(encoded.Ids) > history.MaxTerms {
+		return position
+	}
+	var previous row.Version
+	for i, id := range encoded.Ids {
+		previous += row.Version(encoded.Afters[i])
+		position.Terms = append(position.Terms, history.Term{ID: id, After: previous})
+	}
+	position.Highest, position.Restamped = previous+row.Version(encoded.Highest), row.Version(encoded.Restamped)
+	return position
+}

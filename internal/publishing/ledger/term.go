@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// kindTerm is followed by 8 bytes: the id. It takes no version, so a member of an older release can skip it.
+// Once upgraded, such a member knows only the later terms, which makes it lenient and never wrong.
+const kindTerm = 15
+
+// TermEntry returns the entry with which a leader names its term. The id must be random.
+func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
+
+func (l *Ledger) nameTerm(body []byte) error {
+	if len(body) != 8 {
+		return errMalformed
+	}
+	l.setHistory(l.history, binary.LittleEndian.Uint64(body))
+	return nil
+}
+
+// issue must come before any copy takes a version. A term enters the history only with
+// its first version, so a backup that lacks nothing but elections has lost nothing.
+func (l *Ledger) issue(version row.Version) {
+	if l.nextTerm != 0 {
+		l.setHistory(l.history.Begin(history.Term{ID: l.nextTerm, After: l.version}), 0)
+	}
+	l.setVersion(version)
+}
+
+func (l *Ledger) setHistory(h history.History, nextTerm uint64) {
+	l.history, l.nextTerm = h, nextTerm
+	for _, held := range l.copies {
+		held.SetHistory(h, nextTerm != 0)
+	}
+}
