@@ -77,6 +77,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The Python client is NumPy and threads](the-python-client.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)
 - [What freshness is worth to a small recommender](an-online-recommender.md)
+- [Rounding real gradients](rounding-real-gradients.md)
 
 **The lab**
 

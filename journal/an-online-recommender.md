@@ -17,7 +17,7 @@ oldest-first once it has run for about a third of its target, and before that it
 
 **The bad start** is on an empty cluster, where nearly every row is new. In a separate run with skewed ids, 17 of the 100
 hottest rows had not arrived at all after 3 s, and 3 of them not after 24 s. Oldest-first had them all by 9 s. So hot rows can wait behind
-a flood of new ones. [The cause has since been fixed](a-cold-start.md); the figures here are from before.
+a flood of new ones. [The cause has since been fixed](a-cold-start.md); the figures here are from before, and [these](rounding-real-gradients.md) from after.
 
 **What it does not show.** Snapshots are reckoned and not sent, and pay nothing for ids or headers. The model is weak, and
 most of its weights hardly matter, while the scheduler counts them all alike. Two minutes stand for 185 days.

@@ -22,9 +22,36 @@ Marks correct that: what a copy held at some time cannot be above a later mark. 
 | **32 bits of xxh3** | 102 ns | 222 ns | 285.8 |
 | CRC-32C | 113 ns | 256 ns | 285.8 |
 
-We guessed that the CRC instruction would win. For rows this short it is one chain of dependent steps. A host spends about 625 ns on a row in all, so the checksum is about 4%.
+We guessed that the CRC instruction would win. For rows this short it is one chain of dependent steps. A host spends about 625 ns on a row in all, so we put the checksum at about 4%. [A whole lookup lost more](#what-it-cost).
 A write pays twice, since the row that it replaces is checked too: a flipped version would otherwise become a floor, and let a frontier pass a change that was never sent.
 By arithmetic, a host's memory goes from 1.14 to just over 1.15 times its rows. Sixteen bits would have kept it under, and let one flip in 65,536 through. We chose the promise.
+
+## What it cost
+
+`5d53c00` and `26f5195` took turns on a machine of 32 cores, three times each, with exact rows and TLS.
+The ports' new limits and the coder for rounded rows also came between the two, so this is the cost of all of them.
+
+| | before, each run | after | ratio of medians |
+|---|---|---|---|
+| `direct`: mean staleness, s | 22.3, 22.4, 22.5 | 22.4, 22.3, 22.4 | 1.00 |
+| origin CPU for each row, µs | 71.9, 70.9, 79.6 | 73.0, 76.2, 79.9 | 1.06, within the noise |
+| cores for each relay | 0.215, 0.213, 0.239 | 0.216, 0.220, 0.231 | 1.03, within the noise |
+| cores for each host | 0.325, 0.318, 0.360 | 0.308, 0.316, 0.335 | 0.97, within the noise |
+| hosts' memory over rows | 1.682, 1.679, 1.681 | 1.711, 1.713, 1.709 | 1.02 |
+| a shard of 1 GB, idle: memory over rows | 1.137, 1.137, 1.137 | 1.154, 1.155, 1.154 | 1.015 |
+| lookups of 100, 256 MB: million rows for each CPU second | 0.95, 0.56, 1.06 | 0.63, 0.87, 0.72 | 0.76 |
+| the same over Redis's | 0.94, 1.05, 1.00 | 0.97, 0.89, 0.73 | 0.89; **0.85** over all nine rounds |
+| lookups of 5,000, over Redis's | 2.16, 1.91, 1.83 | 1.90, 1.80, 1.90 | 0.99; 0.94 over all nine rounds |
+
+    freshet-lab run direct --size 128MB --speed 20 --warm-up 20m --measure 15m
+    freshet-lab serve --parts cost --size 256MB --rounds 3 --length 2s
+
+A run's figure for lookups is the median of its three rounds. The machine lost time to other tenants in the second run before and the first run after,
+so the ratio to Redis, which takes turns on the same cores, is the one to read. Our own time limit cut short the runs with a shard of 1 GB.
+Their rounds of 100 that ended gave 1.34, 1.38, 1.40 and 1.49 times Redis before, and 1.11, 1.20 and 1.27 after, which is 0.86.
+
+**So a host serves about 15% fewer rows for each CPU second in batches of 100, and not 4%.** Large batches lose about what the checksum explains.
+The rest seems to be paid for each call, which points to the ports' limits. We have not profiled it.
 
 ## What mends it
 
