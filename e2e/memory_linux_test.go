@@ -94,7 +94,7 @@ func search(process int, wanted []byte) (addresses []int64, err error) {
 }
 
 // flipAt flips one bit of the row, at each of its addresses that has not been reused since.
-func (c cluster) flipAt(stored storedRow, bit int) {
+func (c cluster) flipAt(stored storedRow, bit int) error {
 	c.t.Helper()
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", stored.node.ID()), os.O_RDWR, 0)
 	c.must(err)
@@ -112,14 +112,15 @@ func (c cluster) flipAt(stored storedRow, bit int) {
 		flipped = true
 	}
 	if !flipped {
-		c.t.Fatalf("%s no longer has the row where it was found", stored.node.Name)
+		return fmt.Errorf("%s no longer has the row where it was found", stored.node.Name)
 	}
+	return nil
 }
 
 // flip flips one bit of a user's row, wherever the node has that row in memory.
 func (c cluster) flip(node *local.Process, t *trainer, id uint64, bit int) {
 	c.t.Helper()
-	c.flipAt(c.locate(node, t, id), bit)
+	c.await(func() error { return c.flipAt(c.locate(node, t, id), bit) }) // a node that mends an earlier flip moves its rows
 }
 
 // awaitUser waits until a host answers for a user. That first answer must be the row as it was last published.
@@ -179,7 +180,7 @@ func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
 		versionBit + 2:  c.locate(c.Hosts[1], trainer, 5),
 	}
 	for bit, stored := range flips {
-		c.flipAt(stored, bit)
+		c.must(c.flipAt(stored, bit))
 	}
 	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
