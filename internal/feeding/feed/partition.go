@@ -117,7 +117,7 @@ func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Vers
 func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {
 	const keyAndVersion = 16
 	table.Set(slot, r.Version, r.Value)
-	p.Rows.Ceiling = max(p.Rows.Ceiling, r.Version)
+	p.Rows.RaiseCeiling(r.Version)
 	p.Changed += int64(keyAndVersion + len(r.Value))
 }
 

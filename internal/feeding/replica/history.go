@@ -36,7 +36,7 @@ func (c *Copy) SetHistory(h history.History, ended bool) {
 
 func (c *Copy) position() history.Position {
 	rows := c.partition.Rows
-	position := rows.History.At(max(rows.Ceiling, c.partition.Timeline.Newest()))
+	position := rows.History.At(max(rows.Ceiling(), c.partition.Timeline.Newest()))
 	position.Restamped = max(position.Restamped, rows.Restamped)
 	return position
 }

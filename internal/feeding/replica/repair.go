@@ -62,7 +62,7 @@ func (c *Copy) checkCeiling(now time.Duration) {
 	rows, timeline, sample := c.partition.Rows, c.partition.Timeline, &c.sampledCeiling
 	switch {
 	case sample.version == 0:
-		*sample = ceilingSample{version: rows.Ceiling, frontier: min(rows.Frontier, rows.Ceiling)}
+		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
 	case !sample.dated:
 		sample.dated, sample.at = true, now
 	case len(timeline.After(sample.at+ceilingDelay)) > 0:
@@ -73,6 +73,6 @@ func (c *Copy) checkCeiling(now time.Duration) {
 			// Sound rows that have arrived since the last mark go too, and are fetched again.
 			rows.LowerCeiling(timeline.Newest())
 		}
-		*sample = ceilingSample{version: rows.Ceiling, frontier: min(rows.Frontier, rows.Ceiling)}
+		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
 	}
 }

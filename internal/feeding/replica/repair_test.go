@@ -70,7 +70,7 @@ func TestAVersionAboveTheCeilingIsRefusedAndFetchedAgain(t *testing.T) {
 func TestACeilingThatRoseWithAFalseVersionIsCorrectedByTheOriginsMarks(t *testing.T) {
 	p := fedPair(t)
 	p.plant(5 | highBit)
-	p.relay.Copy(0).partition.Rows.Ceiling = 5 | highBit
+	p.relay.Copy(0).partition.Rows.RaiseCeiling(5 | highBit)
 	p.runConfirmed(t, 20)
 	p.expectMended(t)
 }

@@ -30,7 +30,7 @@ type damage struct {
 // Read returns the row in a slot. If the row fails a check, the set is Damaged from then on.
 func (s *Set) Read(table *Table, slot store.Slot) row.Row {
 	stored := table.Row(slot)
-	if stored.Version > s.Ceiling || !table.Intact(slot) {
+	if stored.Version > s.Ceiling() || !table.Intact(slot) {
 		s.damage.note(table, slot)
 	}
 	return stored
@@ -50,12 +50,12 @@ func (d *damage) note(table *Table, slot store.Slot) {
 
 // Damaged reports whether a row has failed a check, or the set's own versions are out of order.
 func (s *Set) Damaged() bool {
-	return s.damage.found.Load() || s.Frontier > s.Ceiling || s.Horizon > s.Frontier || s.Restamped > s.Horizon
+	return s.damage.found.Load() || s.Frontier > s.Ceiling() || s.Horizon > s.Frontier || s.Restamped > s.Horizon
 }
 
 // LowerCeiling corrects a ceiling that is known to be too high, and finds the rows above the new one.
 func (s *Set) LowerCeiling(ceiling row.Version) {
-	s.Ceiling = ceiling
+	s.setCeiling(ceiling)
 	for _, table := range s.tables {
 		for slot := range table.Scan(row.Range{}.Keys()) {
 			s.Read(table, slot)

@@ -83,7 +83,7 @@ func (s *Set) ending(frontier row.Version) (end []byte) {
 	for _, term := range s.History.Terms {
 		words = append(words, termMark, term.ID, uint64(term.After), uint64(s.History.Restamped))
 	}
-	for _, word := range append(words, ceilingMark, uint64(s.Ceiling), 0, uint64(min(s.Horizon, frontier))) {
+	for _, word := range append(words, ceilingMark, uint64(s.Ceiling()), 0, uint64(min(s.Horizon, frontier))) {
 		end = binary.LittleEndian.AppendUint64(end, word)
 	}
 	return end
@@ -162,7 +162,8 @@ func (l *loader) load() error {
 			continue
 		}
 		if id == ceilingMark {
-			l.set.Ceiling, hasCeiling = row.Version(l.word()), true
+			l.set.setCeiling(row.Version(l.word()))
+			hasCeiling = true
 			continue
 		}
 		if !id.Valid() {
@@ -189,13 +190,14 @@ func (l *loader) load() error {
 	}
 	if !hasCeiling {
 		// The image is of an earlier release, under which any receiver could add empty tables.
-		l.set.Ceiling, empty = l.newest, nil
+		l.set.setCeiling(l.newest)
+		empty = nil
 	}
 	for _, id := range empty {
 		l.set.Table(id)
 	}
-	if l.newest > l.set.Ceiling {
-		return fmt.Errorf("%w: it has version %d, and none above %d had been published", disk.ErrDamaged, l.newest, l.set.Ceiling)
+	if l.newest > l.set.Ceiling() {
+		return fmt.Errorf("%w: it has version %d, and none above %d had been published", disk.ErrDamaged, l.newest, l.set.Ceiling())
 	}
 	if l.set.Horizon > l.set.Frontier || l.set.Restamped > l.set.Horizon {
 		return errors.New("its horizon is above its frontier, or below its last override")

@@ -12,7 +12,8 @@ import (
 func sample(t testing.TB, rows int) []byte {
 	set := New()
 	defer set.Close()
-	set.Frontier, set.Horizon, set.Ceiling = 9, 3, row.Version(9+rows)
+	set.Frontier, set.Horizon = 9, 3
+	set.RaiseCeiling(row.Version(9 + rows))
 	items, layers := set.Table(row.NewTable("items", row.FP16, 4)), set.Table(row.NewTable("layers", row.FP32, 0))
 	for id := range uint64(rows) {
 		var value []byte
@@ -61,8 +62,8 @@ func TestAnImageOfAnEarlierReleaseTakesItsCeilingFromItsRows(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer set.Close()
-	if set.Ceiling != 33 || set.Damaged() {
-		t.Errorf("its ceiling is %d", set.Ceiling)
+	if set.Ceiling() != 33 || set.Damaged() {
+		t.Errorf("its ceiling is %d", set.Ceiling())
 	}
 }
 

@@ -18,8 +18,9 @@ type Set struct {
 	Horizon row.Version
 	// Restamped is the version that the last override gave to every row, or zero.
 	Restamped row.Version
-	// Ceiling is the highest version that has come from upstream. No row is newer.
-	Ceiling row.Version
+	// ceiling is kept twice. If a flipped bit raised it, the set would seem to hold
+	// versions that the origin never issued, and its senders would stop feeding it.
+	ceiling, ceilingCopy row.Version
 	// History says which terms issued the versions up to the ceiling.
 	History history.History
 
@@ -79,8 +80,17 @@ func (s *Set) Get(table *Table, key row.Key) row.Row {
 
 // Advance moves the frontier up to a version that has come from upstream.
 func (s *Set) Advance(frontier row.Version) {
-	s.Frontier, s.Ceiling = frontier, max(s.Ceiling, frontier)
+	s.Frontier = frontier
+	s.RaiseCeiling(frontier)
 }
+
+// Ceiling returns the highest version that has come from upstream. No row is newer.
+func (s *Set) Ceiling() row.Version { return min(s.ceiling, s.ceilingCopy) }
+
+// RaiseCeiling notes a version that has come from upstream.
+func (s *Set) RaiseCeiling(version row.Version) { s.setCeiling(max(s.Ceiling(), version)) }
+
+func (s *Set) setCeiling(version row.Version) { s.ceiling, s.ceilingCopy = version, version }
 
 // Answer returns a stored row as a reader sees it. A row that is not found has
 // a version too: the newest as of which it is known not to exist. That does
