@@ -126,6 +126,10 @@ func TestAnEmptyTableIsShedOnlyIfAReceiverMayHavePlantedIt(t *testing.T) {
 	set.Table(emptied)
 	set.Table(dropped).Dropped = 7
 	set.Table(row.NewTable("planted", row.FP32, 4)).Unrecorded = true
+	filled := set.Table(row.NewTable("unrecorded, but not empty", row.FP32, 4))
+	filled.Unrecorded = true
+	filled.Set(filled.Insert(1), 8, make([]byte, 16))
+	set.RaiseCeiling(8)
 	expect := func(image []byte, want ...row.Table) {
 		t.Helper()
 		loaded, err := Load(bytes.NewReader(image))
@@ -141,6 +145,6 @@ func TestAnEmptyTableIsShedOnlyIfAReceiverMayHavePlantedIt(t *testing.T) {
 			t.Errorf("the tables are %v, want %v", got, want)
 		}
 	}
-	expect(save(t, set), dropped, emptied)
-	expect(withoutCeiling(save(t, set)), dropped)
+	expect(save(t, set), filled.ID(), dropped, emptied)
+	expect(withoutCeiling(save(t, set)), filled.ID(), dropped)
 }
