@@ -58,7 +58,8 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
-		return errors.New("nothing was overridden: no group is behind a region, and each has a leader, can elect one, or has no member left; see `freshet status`")
+		return errors.New("nothing was overridden: no group is behind a region, and each has a leader, can elect one, or has no member left. " +
+			"A node that has only just started cannot tell yet: try again in a few seconds, and see `freshet status`")
 	}
 	return err
 }
