@@ -89,11 +89,37 @@ func Override(ctx context.Context, origins []string, groups []int, options ...gr
 			leaderless = append(leaderless, group)
 		}
 	}
+	outcomes := map[int][]string{}
+	err = overrideOnAll(ctx, cluster, options, leaderless, led, outcomes)
+	for lastChange := time.Now(); err == nil && time.Since(lastChange) < overrideSettles; {
+		select {
+		case <-ctx.Done():
+			return outcomes, ctx.Err()
+		case <-time.After(200 * time.Millisecond):
+		}
+		overridden := len(outcomes)
+		rest := slices.DeleteFunc(slices.Concat(led, leaderless), func(group uint32) bool { return outcomes[int(group)] != nil })
+		err = overrideOnAll(ctx, cluster, options, nil, rest, outcomes)
+		if len(outcomes) > overridden {
+			lastChange = time.Now()
+		}
+	}
+	return outcomes, err
+}
+
+// overrideSettles is how long Override goes on after the last group that it changed. Just after a restore,
+// groups elect leaders and find out that they are behind one by one, so a single round would miss some.
+// The wait also lets the last override get into its log before the operator restarts the trainers.
+const overrideSettles = 3 * time.Second
+
+// overrideOnAll has every node do its part, and adds what they did to outcomes.
+func overrideOnAll(
+	ctx context.Context, cluster *freshetv1.DescribeResponse, options []grpc.DialOption, leaderless, led []uint32, outcomes map[int][]string,
+) error {
 	answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*map[uint32]string, error) {
 		done, err := overrideOn(ctx, freshetv1.NewMembershipServiceClient(node), leaderless, led)
 		return &done, err
 	})
-	outcomes := map[int][]string{}
 	for i, done := range answers {
 		if done == nil {
 			continue
@@ -102,7 +128,7 @@ func Override(ctx context.Context, origins []string, groups []int, options ...gr
 			outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
 		}
 	}
-	return outcomes, err
+	return err
 }
 
 // overrideOn has one node do its part, and returns what it did, by group.
