@@ -51,7 +51,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return errors.New("an override can lose acknowledged rows: read `freshet override --help`, then add --accept-data-loss")
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*patience) // it asks several times, and a silent node delays each
 	defer cancel()
 	outcomes, err := client.Override(ctx, c.Origin, c.Group, c.dialOption)
 	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
