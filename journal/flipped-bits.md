@@ -67,6 +67,7 @@ The price is that a host refuses the whole partition for one comparison, and not
 An origin node has no sender. Giving up its seat, as an outvoted member does, would stop the group if another member were down, and lose it if all three had a flip.
 So it loads its own checkpoint and replays its log. Those are sound, because a checkpoint that meets a damaged row is not written.
 The group's latest version is kept twice, since a flip in that would be stamped on every later row.
+So is each copy's ceiling. The audit raised one by a bit just before an election, and the origin then took that relay for one that held lost publishes, and left its region unfed.
 
 ## Not covered
 
