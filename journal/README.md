@@ -44,6 +44,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Which row goes next](priority-index.md)
 - [Coding rounded rows](coding-rounded-rows.md)
 - [Steering the grid](steering-the-grid.md)
+- [Precision against its targets](precision-against-its-targets.md)
 - [The last bytes](the-last-bytes.md)
 - [Hot rows starved at a cold start](a-cold-start.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
