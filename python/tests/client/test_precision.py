@@ -60,7 +60,7 @@ def test_what_the_format_cannot_hold_is_still_refused(publisher, weight):
         publisher.publish("fp16", range(3), weights)
 
 
-def test_precision_changes_while_the_cluster_runs(cluster, publisher, reader, eventually):
+def test_precision_changes_without_a_restart(cluster, publisher, reader, eventually):
     early = publisher.round("changing", [1], normal(1))
     settings = json.loads(cluster.config.read_text())
     settings["tables"][-1]["precision"] = "2^-6"
