@@ -55,3 +55,8 @@ descriptors, so `kill -9` leaves nothing to clean up.
 | build against a `time.Now` with an offset (`go build -overlay`) | chosen: it moves every reading, in libraries too, and Freshet has no hook |
 
 It depends on one line of the standard library, and the build fails with a clear message if that line changes.
+
+## A cable that was not ready
+
+A test of cuts failed once in CI: a handshake had gone nowhere. Of 2,400 networks that were used as soon as they were built, 31 lost their first packet.
+The kernel turns a device's queue on in the background, some time after its carrier comes. The lab now waits for that, and none of 2,400 lost one. The test is as it was.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -92,8 +93,26 @@ func (n *namespace) join(name string, peer *namespace, peerName string) (near, f
 	if near, err = n.raise(name); err != nil {
 		return nil, nil, err
 	}
-	far, err = peer.raise(peerName)
-	return near, far, err
+	if far, err = peer.raise(peerName); err != nil {
+		return nil, nil, err
+	}
+	return near, far, errors.Join(n.awaitCarrier(name), peer.awaitCarrier(peerName))
+}
+
+// awaitCarrier returns once a device can send. The end of a cable that was raised first has no carrier
+// until the other is, and the kernel notices that change in the background. Until then it drops every packet.
+func (n *namespace) awaitCarrier(name string) error {
+	const patience = time.Minute
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
+		device, err := n.LinkByName(name)
+		if err != nil {
+			return fmt.Errorf("wait for device %s: %w", name, err)
+		}
+		if device.Attrs().OperState == netlink.OperUp {
+			return nil
+		}
+	}
+	return fmt.Errorf("device %s has no carrier after %v", name, patience)
 }
 
 func (n *namespace) raise(name string) (netlink.Link, error) {
