@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
 const (
@@ -28,6 +29,8 @@ type Node struct {
 	Exchange *link.Exchange
 	// Trouble returns what an operator should put right, or nil.
 	Trouble func() error
+	// Sicknesses, unless nil, lists the nodes that this one knows to be sick.
+	Sicknesses func() []*report.Sickness
 }
 
 func (n Node) trouble() string {

@@ -33,6 +33,8 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 		state := "down"
 		if len(o.CutOffFrom) > 0 {
 			state = "cut off"
+		} else if isSick(s, o.Name) {
+			state = "sick"
 		} else if o.Up {
 			state = "up"
 		}

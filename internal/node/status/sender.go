@@ -21,6 +21,9 @@ type linkTrend struct {
 // observeSender describes an origin node or a relay as a sender to other sites.
 func (n Node) observeSender(now time.Duration, state replica.Status, links linkTrends) *report.Sender {
 	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble()}
+	if n.Sicknesses != nil {
+		sender.Sicknesses = n.Sicknesses()
+	}
 	var feeds []replica.FeedStatus
 	for _, held := range state.Copies {
 		// A follower's feeds only mirror the leader's.

@@ -29,6 +29,7 @@ var (
 	membersDiffer  = problem{"members_differ", critical}
 	noLeader       = problem{"no_leader", critical}
 	nodeTrouble    = problem{"node_trouble", warning}
+	nodeSick       = problem{"node_sick", warning}
 	budgetsDiffer  = problem{"budgets_differ", warning}
 	relaySilent    = problem{"relay_silent", warning}
 	regionSilent   = problem{"region_silent", critical}

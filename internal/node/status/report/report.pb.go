@@ -836,7 +836,9 @@ type Sender struct {
 	// What an operator should put right, such as a full disk.
 	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Whether any of its feeds has an audit to finish.
-	Auditing      bool `protobuf:"varint,4,opt,name=auditing,proto3" json:"auditing,omitempty"`
+	Auditing bool `protobuf:"varint,4,opt,name=auditing,proto3" json:"auditing,omitempty"`
+	// The nodes that it knows to be sick, which may include itself.
+	Sicknesses    []*Sickness `protobuf:"bytes,110,rep,name=sicknesses,proto3" json:"sicknesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,67 @@ func (x *Sender) GetAuditing() bool {
 	return false
 }
 
+func (x *Sender) GetSicknesses() []*Sickness {
+	if x != nil {
+		return x.Sicknesses
+	}
+	return nil
+}
+
+// Sickness says that a node is up, but that rows do not get through it.
+type Sickness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// What was measured, as a clause such as "it ran for only 40% of the time".
+	Evidence      string `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sickness) Reset() {
+	*x = Sickness{}
+	mi := &file_report_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sickness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sickness) ProtoMessage() {}
+
+func (x *Sickness) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
+func (*Sickness) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Sickness) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Sickness) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
 // Link is one sender's part in a link out of its site.
 type Link struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -923,7 +986,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +998,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1011,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Link) GetTo() string {
@@ -1040,7 +1103,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1115,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1128,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -1154,7 +1217,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1229,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1242,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -1230,7 +1293,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1305,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1318,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -1285,7 +1348,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1360,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1373,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -1352,7 +1415,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1427,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1440,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1495,12 +1558,18 @@ const file_report_proto_rawDesc = "" +
 	"\n" +
 	"divergence\x18\b \x01(\tR\n" +
 	"divergence\x12!\n" +
-	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\"\x81\x01\n" +
+	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\"\xbe\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bauditing\x18\x04 \x01(\bR\bauditing\"\xe9\x02\n" +
+	"\bauditing\x18\x04 \x01(\bR\bauditing\x12;\n" +
+	"\n" +
+	"sicknesses\x18n \x03(\v2\x1b.freshet.report.v1.SicknessR\n" +
+	"sicknesses\":\n" +
+	"\bSickness\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\"\xe9\x02\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x02 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
@@ -1568,7 +1637,7 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_report_proto_goTypes = []any{
 	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
 	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
@@ -1583,48 +1652,50 @@ var file_report_proto_goTypes = []any{
 	(*RefusedRelay)(nil),    // 10: freshet.report.v1.RefusedRelay
 	(*Group)(nil),           // 11: freshet.report.v1.Group
 	(*Sender)(nil),          // 12: freshet.report.v1.Sender
-	(*Link)(nil),            // 13: freshet.report.v1.Link
-	(*Relay)(nil),           // 14: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 15: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 16: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 17: freshet.report.v1.Trouble
-	(*Host)(nil),            // 18: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 19: freshet.v1.UnreadyCause
+	(*Sickness)(nil),        // 13: freshet.report.v1.Sickness
+	(*Link)(nil),            // 14: freshet.report.v1.Link
+	(*Relay)(nil),           // 15: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 16: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 17: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 18: freshet.report.v1.Trouble
+	(*Host)(nil),            // 19: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 20: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	12, // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
 	11, // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	14, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	14, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	15, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	15, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	9,  // 4: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	6,  // 5: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
 	7,  // 6: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
 	8,  // 7: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
 	8,  // 8: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
 	10, // 9: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	13, // 10: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	12, // 11: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	16, // 12: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	15, // 13: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	17, // 14: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	17, // 15: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	17, // 16: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	17, // 17: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	16, // 18: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	19, // 19: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	16, // 20: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	19, // 21: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	4,  // 22: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	2,  // 23: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	0,  // 24: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	5,  // 25: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	3,  // 26: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	1,  // 27: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 10: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	13, // 11: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	12, // 12: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	17, // 13: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	16, // 14: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	18, // 15: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	18, // 16: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	18, // 17: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	18, // 18: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	17, // 19: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	20, // 20: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 21: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	20, // 22: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	4,  // 23: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	2,  // 24: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	0,  // 25: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	5,  // 26: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	3,  // 27: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	1,  // 28: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	26, // [26:29] is the sub-list for method output_type
+	23, // [23:26] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -1638,7 +1709,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
