@@ -32,6 +32,8 @@ type Scenario struct {
 	Concerned Patterns
 	// Settle, if set, is how long after the first fault's beginning the figures named settled_ start.
 	Settle Span
+	// Recover, if set, is how long after the last fault's end the figures named recovered_ start.
+	Recover Span
 	// Expect holds what must be true. A run that misses one of them fails.
 	Expect []Expectation
 	// Targets holds goals for performance. A miss is reported, and is no failure.

@@ -37,6 +37,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	if len(s.events) > 0 {
 		r.reviewFaults()
 		r.reviewSettling()
+		r.reviewRecovered()
 	}
 	for _, violation := range s.violations {
 		r.result.Violate(violation.Promise, violation.At, violation.Text)

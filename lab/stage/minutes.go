@@ -78,15 +78,33 @@ func (r *review) stepRange(table string, from, to time.Duration) (finest, coarse
 func (r *review) reviewSettling() {
 	fault := r.events[0]
 	from := fault.began + r.Settle.Model(r.Setting)
-	if r.Settle.Length == 0 || from+time.Minute > fault.ended {
+	if r.Settle.Length != 0 {
+		r.reviewStretch("settled_", from, fault.ended)
+	}
+}
+
+// reviewRecovered describes the run from the time by which the system should have recovered from all its faults, until its end.
+func (r *review) reviewRecovered() {
+	var ended time.Duration
+	for _, fault := range r.events {
+		ended = max(ended, fault.ended)
+	}
+	if r.Recover.Length != 0 {
+		r.reviewStretch("recovered_", ended+r.Recover.Model(r.Setting), r.to)
+	}
+}
+
+// reviewStretch reports the usual figures for part of a run, and its worst minute, under names that have a prefix.
+func (r *review) reviewStretch(prefix string, from, to time.Duration) {
+	if from+time.Minute > to {
 		return
 	}
 	var worst float64
-	for at := from; at+time.Minute <= fault.ended; at += time.Minute {
+	for at := from; at+time.Minute <= to; at += time.Minute {
 		worst = max(worst, r.result.Numbers(at, at+time.Minute).MeanStaleness)
 	}
-	r.set("settled_worst_minute_s", worst)
-	for name, value := range stalenessFigures(r.result.Numbers(from, fault.ended).Figures) {
-		r.set("settled_"+name, value)
+	r.set(prefix+"worst_minute_s", worst)
+	for name, value := range stalenessFigures(r.result.Numbers(from, to).Figures) {
+		r.set(prefix+name, value)
 	}
 }
