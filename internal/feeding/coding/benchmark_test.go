@@ -80,13 +80,13 @@ type replay struct {
 	next    int
 }
 
-func (r *replay) Base(first, last row.Key) (row.Row, bool) {
+func (r *replay) Find(rows []row.Row, firsts, lasts []row.Key) bool {
 	if r.next == len(r.answers) {
-		base, _ := r.held.Base(first, last)
-		r.answers = append(r.answers, base)
+		r.held.Find(rows, firsts, lasts)
+		r.answers = append(r.answers, rows...)
 	}
-	r.next++
-	return r.answers[r.next-1], true
+	r.next += copy(rows, r.answers[r.next:])
+	return true
 }
 
 func BenchmarkMeasure(b *testing.B) {

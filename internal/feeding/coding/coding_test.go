@@ -237,8 +237,9 @@ func FuzzDecode(f *testing.F) {
 // anyKey has a base for every key, which lets a fuzzer reach the values.
 type anyKey []byte
 
-func (anyKey) Prefetch([]row.Key) {}
-
-func (value anyKey) Base(first, _ row.Key) (row.Row, bool) {
-	return row.Row{Key: first, Value: value}, true
+func (value anyKey) Find(rows []row.Row, firsts, _ []row.Key) bool {
+	for i := range rows {
+		rows[i] = row.Row{Key: firsts[i], Value: value}
+	}
+	return true
 }

@@ -23,7 +23,7 @@ type Decoder struct {
 	first, second []uint64 // other columns
 	// The range of keys in which each brief row lies.
 	firstKeys, lastKeys []row.Key
-	rows                []row.Row
+	rows, others        []row.Row
 	values              []byte
 }
 
@@ -76,25 +76,20 @@ func (d *Decoder) popVersions() {
 func (d *Decoder) popKinds(t row.Table, bases Bases) error {
 	d.kinds = column.Pop(&d.stack, d.kinds, len(d.rows))
 	var counts [deleted + 1]int
+	d.firstKeys = d.firstKeys[:0]
 	for i, kind := range d.kinds {
 		if kind > deleted {
 			return ErrMalformed
 		}
 		counts[kind]++
-		r := &d.rows[i]
-		if kind != fromBase && kind != unchanged {
+		if r := &d.rows[i]; !needsBase(kind) {
 			r.Value = nil
-			continue
+		} else if r.Value == nil {
+			d.firstKeys = append(d.firstKeys, r.Key)
 		}
-		if r.Value == nil {
-			if base, found := bases.Base(r.Key, r.Key); found {
-				r.Value = base.Value
-			}
-		}
-		if len(r.Value) != t.Width() {
-			return ErrBase
-		}
-		prefetch.Bytes(r.Value)
+	}
+	if err := d.findOtherBases(t, bases); err != nil {
+		return err
 	}
 	coded := counts[fromBase] + counts[fromZero]
 	size := (coded + counts[unchanged]) * t.Width()
@@ -103,10 +98,41 @@ func (d *Decoder) popKinds(t row.Table, bases Bases) error {
 	return nil
 }
 
+func needsBase(kind uint64) bool { return kind == fromBase || kind == unchanged }
+
+// findOtherBases finds the bases of the rows that were named in full, whose keys are in d.firstKeys.
+func (d *Decoder) findOtherBases(t row.Table, bases Bases) error {
+	d.others = slices.Grow(d.others[:0], len(d.firstKeys))[:len(d.firstKeys)]
+	if !bases.Find(d.others, d.firstKeys, d.firstKeys) {
+		return ErrBase
+	}
+	others := d.others
+	for i, kind := range d.kinds {
+		if !needsBase(kind) {
+			continue
+		}
+		r := &d.rows[i]
+		if r.Value == nil && len(others) > 0 {
+			r.Value, others = others[0].Value, others[1:]
+		}
+		if len(r.Value) != t.Width() {
+			return ErrBase
+		}
+	}
+	return nil
+}
+
+// basesAhead is how many rows ahead of its decoding a base is asked for. Its wait then passes during their work.
+const basesAhead = 2
+
 // popValues sets each row's value, and returns how much of the body was raw values.
 func (d *Decoder) popValues(t row.Table, body []byte) (rawBytes int, err error) {
 	width, free := t.Width(), d.values
+	asked := 0
 	for i, kind := range d.kinds {
+		for ; asked < min(i+1+basesAhead, len(d.rows)); asked++ {
+			prefetch.Bytes(d.rows[asked].Value)
+		}
 		r := &d.rows[i]
 		switch kind {
 		case deleted:

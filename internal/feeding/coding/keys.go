@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding/column"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // A brief row is named by a prefix of its key. All prefixes in a block are
@@ -83,14 +82,8 @@ func (d *Decoder) popKeys(brief, full []row.Row, bases Bases) error {
 	if err := d.popRanges(len(brief)); err != nil {
 		return err
 	}
-	for i := range brief {
-		if i%prefetch.Batch == 0 {
-			bases.Prefetch(d.firstKeys[i:min(i+prefetch.Batch, len(brief))])
-		}
-		var found bool
-		if brief[i], found = bases.Base(d.firstKeys[i], d.lastKeys[i]); !found {
-			return ErrBase
-		}
+	if !bases.Find(brief, d.firstKeys, d.lastKeys) {
+		return ErrBase
 	}
 	for i := range full {
 		full[i] = row.Row{Key: row.Key(d.stack.Pop(keyBits))}

@@ -133,9 +133,18 @@ func dot(a, b []float32) (sum float64) {
 // held is a receiver's rows, in order of key.
 type held []row.Row
 
-func (held) Prefetch([]row.Key) {}
+func (h held) Find(rows []row.Row, firsts, lasts []row.Key) bool {
+	for i := range rows {
+		base, found := h.only(firsts[i], lasts[i])
+		if !found {
+			return false
+		}
+		rows[i] = base
+	}
+	return true
+}
 
-func (h held) Base(first, last row.Key) (row.Row, bool) {
+func (h held) only(first, last row.Key) (row.Row, bool) {
 	i := sort.Search(len(h), func(i int) bool { return h[i].Key >= first })
 	if i == len(h) || h[i].Key > last || i+1 < len(h) && h[i+1].Key <= last {
 		return row.Row{}, false

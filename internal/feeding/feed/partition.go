@@ -62,10 +62,15 @@ type Arrival struct {
 // Merge applies a row, unless the copy holds that version or a newer one.
 // The frontier must not yet cover it.
 func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
+	p.merge(table, store.NoSlot, r, arrival)
+}
+
+// merge is Merge, given a slot that the row is likely to have.
+func (p *Partition) merge(table *rowset.Table, likely store.Slot, r row.Row, arrival Arrival) {
 	if r.Version <= max(p.Rows.Frontier, table.Dropped) {
 		return // it may have been deleted since, and the tombstone dropped
 	}
-	slot, old := p.findOrInsert(table, r.Key)
+	slot, old := p.findOrInsert(table, likely, r.Key)
 	if old.Version >= r.Version {
 		return
 	}
@@ -82,7 +87,10 @@ func (p *Partition) Merge(table *rowset.Table, r row.Row, arrival Arrival) {
 }
 
 // findOrInsert returns a key's slot and present state. The caller must set a row that was not there.
-func (p *Partition) findOrInsert(table *rowset.Table, key row.Key) (store.Slot, row.Row) {
+func (p *Partition) findOrInsert(table *rowset.Table, likely store.Slot, key row.Key) (store.Slot, row.Row) {
+	if table.Holds(likely, key) {
+		return likely, p.Rows.Read(table, likely)
+	}
 	if slot, present := table.Find(key); present {
 		return slot, p.Rows.Read(table, slot)
 	}
@@ -103,7 +111,7 @@ func (p *Partition) mend(table *rowset.Table, r row.Row, senderFrontier row.Vers
 	if _, present := table.Find(r.Key); !present && r.Deleted() {
 		return
 	}
-	slot, old := p.findOrInsert(table, r.Key)
+	slot, old := p.findOrInsert(table, store.NoSlot, r.Key)
 	if bytes.Equal(old.Value, r.Value) && (r.Deleted() || old.Version == r.Version) {
 		return
 	}

@@ -16,10 +16,18 @@ const cachedRows = 128
 
 // Prefetch prepares for the Merge of at most prefetch.Batch rows.
 func (p *Partition) Prefetch(table *rowset.Table, keys []row.Key) {
-	slots := table.Guess(make([]store.Slot, 0, prefetch.Batch), keys)
-	for _, slot := range slots {
-		table.PrefetchRow(slot, true)
-		p.planner.Prefetch(refOf(table, slot))
+	p.prefetchMerges(table, table.Guess(make([]store.Slot, 0, prefetch.Batch), keys))
+}
+
+// prefetchMerges is Prefetch, given the rows' likely slots.
+func (p *Partition) prefetchMerges(table *rowset.Table, likely []store.Slot) {
+	slots := make([]store.Slot, 0, prefetch.Batch)
+	for _, slot := range likely {
+		if slot != store.NoSlot {
+			slots = append(slots, slot)
+			table.PrefetchRow(slot, true)
+			p.planner.Prefetch(refOf(table, slot))
+		}
 	}
 	for _, feed := range p.feeds {
 		if feed.backlog.rows > cachedRows {

@@ -42,6 +42,7 @@ type Receiver struct {
 	told    rowset.Cursor
 	// audited says that the last comparison was an audit.
 	audited bool
+	finder  finder
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -132,7 +133,8 @@ func (r *Receiver) applyRows(context Context, block *wire.Rows) error {
 	if block.TableNumber != 0 {
 		context.Decoder.Recent = r.promised
 	}
-	rows, err := context.Decoder.Decode(block.Block, table.ID(), liveRows{table})
+	r.finder.reset(table)
+	rows, err := context.Decoder.Decode(block.Block, table.ID(), &r.finder)
 	if err != nil {
 		return err
 	}
@@ -174,16 +176,14 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 	p := r.partition
 	// Merging hides history: a row's first change since our frontier may be that old.
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
-	for batch := range slices.Chunk(rows, prefetch.Batch) {
-		keys := make([]row.Key, 0, prefetch.Batch)
-		for _, each := range batch {
-			keys = append(keys, each.Key)
-		}
-		p.Prefetch(table, keys)
-		for _, each := range batch {
-			p.Merge(table, each, arrival)
+	slots := r.finder.slotsOf(table, rows)
+	for first := 0; first < len(rows); first += prefetch.Batch {
+		end := min(first+prefetch.Batch, len(rows))
+		p.prefetchMerges(table, slots[first:end])
+		for i := first; i < end; i++ {
+			p.merge(table, slots[i], rows[i], arrival)
 			if mend != nil {
-				p.mend(table, each, row.Version(mend.SenderFrontier), r.audited)
+				p.mend(table, rows[i], row.Version(mend.SenderFrontier), r.audited)
 			}
 		}
 	}
@@ -234,21 +234,4 @@ func (p *Partition) tableNamed(id uint64) (*rowset.Table, error) {
 		return nil, fmt.Errorf("%x cannot be a table", id)
 	}
 	return p.Rows.Table(row.Table(id)), nil
-}
-
-// liveRows gives a decoder its bases.
-type liveRows struct{ table *rowset.Table }
-
-func (l liveRows) Prefetch(firsts []row.Key) { l.table.Prefetch(firsts) }
-
-func (l liveRows) Base(first, last row.Key) (base row.Row, found bool) {
-	for slot := range l.table.Scan(first, last) {
-		if r := l.table.Row(slot); !r.Deleted() {
-			if found {
-				return row.Row{}, false
-			}
-			base, found = r, true
-		}
-	}
-	return base, found
 }

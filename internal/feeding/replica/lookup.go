@@ -112,26 +112,22 @@ func (r *Reader) reset() {
 // of them, each waiting for its page table.
 func readTogether(views []*view, keys []row.Key, first int, found func(int, row.Row)) {
 	var slots [lockedRows]store.Slot
-	var guessed [lockedRows]bool
+	var tables [lockedRows]*store.Table
 	for i, v := range views {
 		if v.table != nil {
-			v.table.PrefetchIndex(keys[first+i])
+			tables[i] = v.table.Table
 		}
 	}
-	for i, v := range views {
-		if v.table != nil {
-			slots[i], guessed[i] = v.table.PrefetchKey(keys[first+i])
-		}
-	}
+	store.Locate(slots[:len(views)], tables[:len(views)], keys[first:])
 	asked := 0
 	for i, v := range views {
 		for ; asked < min(i+wholeAhead, len(views)); asked++ {
-			if guessed[asked] {
+			if slots[asked] != store.NoSlot {
 				views[asked].table.PrefetchRow(slots[asked], true)
 			}
 		}
 		rows, key := v.copy.partition.Rows, keys[first+i]
-		if guessed[i] {
+		if slots[i] != store.NoSlot {
 			if stored := rows.Read(v.table, slots[i]); stored.Key == key {
 				found(first+i, rows.Answer(stored))
 				continue

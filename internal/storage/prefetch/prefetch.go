@@ -20,15 +20,25 @@ func Value[T any](value *T) {
 	}
 }
 
-// Bytes asks for the start of a slice. Beyond that the processor sees the
-// pattern and fetches ahead by itself.
+// mostBytes is the most that is asked for of one slice. Beyond that the
+// processor sees the pattern and fetches ahead by itself.
+const mostBytes = 5 * lineBytes
+
+// Bytes asks for the start of a slice.
 func Bytes(data []byte) {
-	const mostLines = 5
-	end := min(len(data), mostLines*lineBytes)
-	for offset := 0; offset < end; offset += lineBytes {
-		line(unsafe.Pointer(&data[offset]))
+	if len(data) > 0 {
+		start := unsafe.Pointer(&data[0])
+		spans(&start, 1, min(len(data), mostBytes))
 	}
-	if end > 0 {
-		line(unsafe.Pointer(&data[end-1]))
+}
+
+// Each asks for the same number of bytes at each of many places.
+//
+// It is several times as fast as asking for each place as soon as its address is known.
+// A processor looks only a few hundred instructions ahead, so the fewer that lie
+// between one request and the next, the more requests are under way together.
+func Each[T any](starts []*T, bytes int) {
+	if len(starts) > 0 {
+		spans((*unsafe.Pointer)(unsafe.Pointer(&starts[0])), len(starts), min(bytes, mostBytes))
 	}
 }

@@ -76,19 +76,6 @@ func (x *index) prefetch(key row.Key) {
 	}
 }
 
-// guess returns the slot of key, or of a key just after it, without a look at any record. It is rarely wrong.
-func (x *index) guess(key row.Key) (Slot, bool) {
-	const near = 8
-	s := x.directory[x.place(key)]
-	position := s.search(prefixOf(key))
-	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
-		if e != vacant {
-			return e.slot(), true
-		}
-	}
-	return 0, false
-}
-
 // tellingBits looks at a neighbour's record only if the two share a whole prefix.
 func (x *index) tellingBits(key row.Key) int {
 	s, position, _ := x.seek(key)

@@ -100,6 +100,18 @@ func (s *segment) search(prefix uint32) int {
 	return position + skipped
 }
 
+// guess returns the slot of the first entry from a prefix on, or NoSlot if there is none nearby.
+func (s *segment) guess(prefix uint32) Slot {
+	const near = 8
+	position := s.search(prefix)
+	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
+		if e != vacant {
+			return e.slot()
+		}
+	}
+	return NoSlot
+}
+
 func (s *segment) insert(position int, e entry) {
 	run := slices.Index(s.entries[position:], vacant)
 	if run < 0 {

@@ -16,7 +16,6 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 const (
@@ -74,43 +73,6 @@ func (t *Table) Close() {
 
 // Find returns the slot of the row with that key.
 func (t *Table) Find(key row.Key) (Slot, bool) { return t.index.find(key) }
-
-// Prefetch starts to move the rows of a batch into the processor's cache, so
-// that the calls to Find and Row that follow wait for memory once, not each in
-// turn. It pays best for a few dozen keys at a time.
-func (t *Table) Prefetch(keys []row.Key) {
-	for _, slot := range t.Guess(make([]Slot, 0, prefetch.Batch), keys) {
-		t.PrefetchRow(slot, true)
-	}
-}
-
-// Guess appends the likely slots of a batch of keys, or of the rows that follow them. It looks at no row.
-func (t *Table) Guess(slots []Slot, keys []row.Key) []Slot {
-	for _, key := range keys {
-		t.index.prefetch(key)
-	}
-	for _, key := range keys {
-		if slot, ok := t.index.guess(key); ok {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
-}
-
-// PrefetchIndex asks for the part of the index that holds a key.
-func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
-
-// PrefetchKey asks for the start of the row that a key is likely to have, and returns its slot.
-// It waits for the index, so call PrefetchIndex for the whole batch first.
-func (t *Table) PrefetchKey(key row.Key) (likely Slot, ok bool) {
-	if likely, ok = t.index.guess(key); ok {
-		t.PrefetchRow(likely, false)
-	}
-	return likely, ok
-}
-
-// PrefetchRow asks for a row's key and version, or for the whole of it.
-func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(slot), whole) }
 
 // TellingBits returns a number of leading bits in which a key that is present differs from all others.
 func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
