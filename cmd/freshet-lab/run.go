@@ -18,6 +18,7 @@ import (
 // runCommand's pointers are nil unless the flag was given: the scenario has the defaults.
 type runCommand struct {
 	Scenario string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
+	Only     string `placeholder:"FAULT" help:"Run only the scenario's fault of this name, and skip the time of the others."`
 
 	Workload *string        `group:"Model" placeholder:"reference" help:"A workload's name, or the path of a file."`
 	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. At speed 10 a run needs about a core for each 32MB."`
@@ -55,6 +56,14 @@ func (c *runCommand) Run(ctx context.Context) error {
 	s, err := scenario.Load(c.Scenario)
 	if err != nil {
 		return err
+	}
+	if c.Speed != nil {
+		s.Speed = *c.Speed // KeepOnly needs it for times that are given as real
+	}
+	if c.Only != "" {
+		if err := s.KeepOnly(c.Only); err != nil {
+			return err
+		}
 	}
 	c.override(&s.Setting)
 	debug.SetGCPercent(50) // most of the heap is the model, which is never garbage

@@ -33,8 +33,8 @@ type Options struct {
 	Scratch string // for the configuration and the data folders
 	Logs    string
 	NoTLS   bool
-	// Fillable reports whether a node needs a disk that can be filled.
-	Fillable func(scenario.Node) bool
+	// NewFolder, if set, makes a node's data folder, at the given path unless it needs a disk of its own.
+	NewFolder func(node scenario.Node, path string) (*folder.Folder, error)
 	// Died is told when a node ends unasked.
 	Died func(*Node, error)
 }
@@ -122,8 +122,8 @@ func (c *Cluster) add(planned scenario.Node) error {
 	}
 	path := filepath.Join(c.options.Scratch, planned.Name)
 	node := &Node{Node: planned, Clock: binary.Clock(path + ".clock")}
-	if c.options.Fillable(planned) {
-		node.Folder, err = folder.NewFillable()
+	if c.options.NewFolder != nil {
+		node.Folder, err = c.options.NewFolder(planned, path)
 	} else {
 		node.Folder, err = folder.New(path)
 	}

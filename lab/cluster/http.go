@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/scenario"
 )
 
 // get asks for a path from a machine in the node's site: in the clear, unless it is given TLS settings.
@@ -43,6 +44,27 @@ func (n *Node) AwaitReady(ctx context.Context, from *network.Machine) error {
 		}
 	}
 	return fmt.Errorf("%s did not become ready: %w", n.Name, ctx.Err())
+}
+
+// Imported returns how many partitions a relay imports. It asks on the relay's own machine, out of reach of the network's faults.
+func (c *Cluster) Imported(ctx context.Context, relay *Node) (float64, error) {
+	return c.Gauge(ctx, relay, relay.Machine, "freshet_imported_partitions")
+}
+
+// Importer returns the relay of a region that imports the most partitions. If none says, it is the first.
+func (c *Cluster) Importer(ctx context.Context, region string) *Node {
+	var importer *Node
+	most := -1.0
+	for _, node := range c.Nodes {
+		if node.Role != scenario.Relay || node.Site != region {
+			continue
+		}
+		count, _ := c.Imported(ctx, node)
+		if count > most {
+			importer, most = node, count
+		}
+	}
+	return importer
 }
 
 // Gauge reads one of a node's metrics that has no labels, as Prometheus would.

@@ -15,6 +15,7 @@ import (
 type Folder struct {
 	Path   string
 	volume *os.File // the mount that holds it, if it has its own
+	device *device  // the disk under that mount, if it has its own
 }
 
 // New makes an empty folder.
@@ -25,7 +26,11 @@ func (f *Folder) Close() error {
 	if f.volume == nil {
 		return nil
 	}
-	return f.volume.Close()
+	err := f.volume.Close()
+	if f.device != nil {
+		err = errors.Join(err, f.device.close())
+	}
+	return err
 }
 
 // Empty leaves the folder as a new disk would be.

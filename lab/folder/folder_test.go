@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestDamageChangesTheFolderAndRestoreUndoesIt(t *testing.T) {
@@ -61,5 +62,70 @@ func TestScratchIsRemoved(t *testing.T) {
 	}
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("%s is still there: %v", path, err)
+	}
+}
+
+func onDevice(t *testing.T) *Folder {
+	folder, err := NewOnDevice(t.TempDir(), 1<<30)
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() {
+		if err := folder.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return folder
+}
+
+func writeAndSync(path string, content []byte) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func TestLossOfPowerDropsWhatWasNotSynced(t *testing.T) {
+	folder := onDevice(t)
+	synced, unsynced := filepath.Join(folder.Path, "synced"), filepath.Join(folder.Path, "unsynced")
+	content := bytes.Repeat([]byte("row"), 10_000)
+	// The kernel may write a file of its own accord, such as when another program calls sync. It will not do so every time.
+	dropped := false
+	for range 10 {
+		err := errors.Join(writeAndSync(synced, content), os.WriteFile(unsynced, content, 0o644), folder.CutPower(), folder.RestorePower())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if kept, err := os.ReadFile(synced); !bytes.Equal(kept, content) {
+			t.Fatalf("%d of %d synced bytes are left: %v", len(kept), len(content), err)
+		}
+		kept, _ := os.ReadFile(unsynced)
+		dropped = dropped || !bytes.Equal(kept, content)
+		if err := folder.Empty(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !dropped {
+		t.Error("a file that was never synced outlived ten losses of power")
+	}
+}
+
+func TestSlowDiskHoldsUpSyncs(t *testing.T) {
+	folder := onDevice(t)
+	const bytesPerSecond = 100_000
+	undo, err := folder.Throttle(bytesPerSecond, 1000)
+	if err != nil {
+		t.Skip(err)
+	}
+	began := time.Now()
+	err = writeAndSync(filepath.Join(folder.Path, "rows"), make([]byte, 2*bytesPerSecond))
+	if took := time.Since(began); err != nil || took < time.Second {
+		t.Errorf("two seconds' worth of bytes were synced in %v: %v", took, err)
+	}
+	// With the limit still in force, this would outlast the test.
+	if err := errors.Join(undo(), writeAndSync(filepath.Join(folder.Path, "rows"), make([]byte, 1000*bytesPerSecond))); err != nil {
+		t.Error(err)
 	}
 }

@@ -14,28 +14,44 @@ import (
 // The tmpfs is attached nowhere: it is reached through this process's descriptor,
 // and goes away with it. An fsync there costs nothing, so use it only where needed.
 func NewFillable() (*Folder, error) {
-	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	root, err := mount("tmpfs", nil)
 	if err != nil {
 		return nil, fmt.Errorf("a full disk needs a tmpfs, and so root: %w", err)
 	}
-	defer unix.Close(context)
-	if err := unix.FsconfigCreate(context); err != nil {
-		return nil, fmt.Errorf("make a tmpfs: %w", err)
-	}
-	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+	return newOnVolume(root)
+}
+
+// mount mounts a file system nowhere, and returns a descriptor of its root. An option with no value is a flag.
+func mount(kind string, options map[string]string) (root int, err error) {
+	context, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
 	if err != nil {
-		return nil, fmt.Errorf("mount a tmpfs: %w", err)
+		return 0, err
 	}
-	root := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), mount)
-	folder, err := New(filepath.Join(root, "data"))
-	folder.volume = os.NewFile(uintptr(mount), root)
+	defer unix.Close(context)
+	for name, value := range options {
+		if value == "" {
+			err = errors.Join(err, unix.FsconfigSetFlag(context, name))
+		} else {
+			err = errors.Join(err, unix.FsconfigSetString(context, name, value))
+		}
+	}
+	if err := errors.Join(err, unix.FsconfigCreate(context)); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+}
+
+func newOnVolume(root int) (*Folder, error) {
+	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root)
+	folder, err := New(filepath.Join(path, "data"))
+	folder.volume = os.NewFile(uintptr(root), path)
 	return folder, err
 }
 
 // Fill shrinks the folder's volume to what it holds, so that the next write fails.
 func (f *Folder) Fill() (undo func() error, err error) {
-	if f.volume == nil {
-		return nil, errors.New("only a folder with a volume of its own can be filled")
+	if f.volume == nil || f.device != nil {
+		return nil, errors.New("only a folder on a tmpfs of its own can be filled")
 	}
 	var space unix.Statfs_t
 	for range 1000 { // the kernel refuses if the server has written more meanwhile

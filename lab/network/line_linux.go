@@ -16,10 +16,12 @@ import (
 const (
 	linePackets   = 1 << 16 // in a line: 80 ms of 10 Gbit/s
 	tunnelPackets = 1 << 13 // in the kernel, waiting to enter it
+	firstTable    = 30000   // each line has a routing table of its own
 )
 
 // line does the work of netem, which many kernels lack. It reads packets from a
 // tunnel device, and writes those that survive back into it when they are due.
+// The tunnel takes no offloads, so the kernel first cuts large segments into the packets that a wire would carry.
 type line struct {
 	site    *site
 	rule    *netlink.Rule // diverts packets to the tunnel; in force while there are impairments
@@ -36,17 +38,17 @@ type packet struct {
 	bytes []byte
 }
 
-func newLine(end entrance, number int, seed uint64) (*line, error) {
+// newLine makes a line for the packets that a rule matches, and that are bound for the site.
+func newLine(site *site, rule *netlink.Rule, number int, seed uint64) (*line, error) {
 	name := fmt.Sprintf("line%d", number)
-	l := &line{site: end.site, rule: netlink.NewRule(), impairments: map[*Impairment]bool{}}
-	l.rule.Family, l.rule.IifName = unix.AF_INET, end.device
-	l.rule.Priority, l.rule.Table = divertPriority+number, divertPriority+number
-	if err := end.site.enter(func() (err error) { l.tunnel, err = openTunnel(name); return err }); err != nil {
+	l := &line{site: site, rule: rule, impairments: map[*Impairment]bool{}}
+	l.rule.Family, l.rule.Table = unix.AF_INET, firstTable+number
+	if err := site.enter(func() (err error) { l.tunnel, err = openTunnel(name); return err }); err != nil {
 		return nil, fmt.Errorf("make a delay line (it needs /dev/net/tun): %w", err)
 	}
-	device, err := end.site.raise(name)
+	device, err := site.raise(name)
 	if err == nil {
-		err = errors.Join(end.site.LinkSetTxQLen(device, tunnelPackets), end.site.route(l.rule.Table, end.site.subnet(), device))
+		err = errors.Join(site.LinkSetTxQLen(device, tunnelPackets), site.route(l.rule.Table, site.subnet(), device))
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.tunnel.Close())
@@ -103,6 +105,9 @@ func (l *line) combineLocked() {
 		sum.Delay += each.Delay
 		sum.Loss += (1 - sum.Loss) * each.Loss
 		sum.Duplicate += (1 - sum.Duplicate) * each.Duplicate
+		if each.Largest > 0 && (sum.Largest == 0 || each.Largest < sum.Largest) {
+			sum.Largest = each.Largest
+		}
 	}
 	l.combined = sum
 }
@@ -119,7 +124,8 @@ func (l *line) admit(waiting chan<- packet, random *rand.Rand) {
 		l.mutex.Lock()
 		impairment := l.combined
 		l.mutex.Unlock()
-		if random.Float64() < impairment.Loss {
+		tooLarge := impairment.Largest > 0 && length > impairment.Largest
+		if tooLarge || random.Float64() < impairment.Loss {
 			continue
 		}
 		held := packet{due: time.Now().Add(impairment.Delay), bytes: bytes.Clone(buffer[:length])}

@@ -41,7 +41,13 @@ func (*loopback) Cut(Link) (Undo, error)                         { return nil, E
 func (*loopback) Impair(Link, Impairment) (Undo, error)          { return nil, ErrNotPermitted }
 func (*loopback) Isolate(*Machine, []*Machine) (Undo, error)     { return nil, ErrNotPermitted }
 func (*loopback) ImpairLocal(*Machine, Impairment) (Undo, error) { return nil, ErrNotPermitted }
+func (*loopback) SlowCard(*Machine, float64) (Undo, error)       { return nil, ErrNotPermitted }
+func (*loopback) Disconnect(*Machine) (Undo, error)              { return nil, ErrNotPermitted }
 func (*loopback) Close() error                                   { return nil }
+
+func (*loopback) ImpairPaths(_, _ []*Machine, _ Impairment) (Undo, error) {
+	return nil, ErrNotPermitted
+}
 
 func (*loopback) Watch(context.Context, time.Time, time.Duration, func(Reading)) error {
 	return ErrNotPermitted

@@ -38,6 +38,9 @@ type Impairment struct {
 	Delay     time.Duration
 	Loss      float64 // the chance that a packet is dropped
 	Duplicate float64 // the chance that a packet arrives twice
+	// Largest, if set, is the largest IP packet that passes, in bytes. No sender is told
+	// that a larger one was dropped, so path MTU discovery does not help it.
+	Largest int
 }
 
 // frameBytes is a full packet on a link: an MTU of 1500 and an Ethernet header.
@@ -93,6 +96,13 @@ type Network interface {
 	Isolate(machine *Machine, from []*Machine) (Undo, error)
 	// ImpairLocal impairs what a machine sends within its site.
 	ImpairLocal(machine *Machine, impairment Impairment) (Undo, error)
+	// ImpairPaths impairs what each of some machines sends to each of some others.
+	// That happens in the receiver's site, so a link on the way has counted the bytes.
+	ImpairPaths(from, to []*Machine, impairment Impairment) (Undo, error)
+	// SlowCard throttles all that a machine sends, and all that it receives.
+	SlowCard(machine *Machine, bitsPerSecond float64) (Undo, error)
+	// Disconnect silently drops all that a machine sends, and all that is sent to it.
+	Disconnect(machine *Machine) (Undo, error)
 	Close() error
 }
 

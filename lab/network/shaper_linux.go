@@ -25,6 +25,36 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 	return nil
 }
 
+// SlowCard puts a shaper on each end of the machine's cable.
+func (s *sites) SlowCard(machine *Machine, bitsPerSecond float64) (Undo, error) {
+	s.mutex.Lock()
+	own := s.machines[machine]
+	s.mutex.Unlock()
+	undoOut, err := own.throttle(card, bitsPerSecond)
+	if err != nil {
+		return nil, err
+	}
+	undoIn, err := s.byName[machine.Site].throttle(machine.device, bitsPerSecond)
+	if err != nil {
+		return nil, errors.Join(err, undoOut())
+	}
+	return func() error { return errors.Join(undoOut(), undoIn()) }, nil
+}
+
+// throttle shapes what a device sends. What is queued when that ends is dropped.
+func (n *namespace) throttle(name string, bitsPerSecond float64) (Undo, error) {
+	device, err := n.LinkByName(name)
+	if err != nil {
+		return nil, err
+	}
+	place := netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}
+	shaper := newShaper(place, bitsPerSecond)
+	if err := n.QdiscAdd(shaper); err != nil {
+		return nil, fmt.Errorf("shape device %s (the kernel needs sch_tbf): %w", name, err)
+	}
+	return func() error { return n.QdiscDel(shaper) }, nil
+}
+
 func newShaper(place netlink.QdiscAttrs, bitsPerSecond float64) *netlink.Tbf {
 	rate := bitsPerSecond / 8
 	if rate == 0 {

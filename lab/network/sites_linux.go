@@ -12,6 +12,9 @@ import (
 
 const serverPort = "7400"
 
+// card is the name of a machine's one network device.
+const card = "eth0"
+
 // everywhere holds all addresses. Machine m of site s is 10.s.0.0 plus m.
 var everywhere = &net.IPNet{IP: net.IPv4(10, 0, 0, 0).To4(), Mask: net.CIDRMask(8, 32)}
 
@@ -41,14 +44,19 @@ type sites struct {
 
 	mutex      sync.Mutex
 	namespaces []*namespace
+	machines   map[*Machine]*namespace
 	lines      map[entrance]*line
+	pathLines  map[path]*line
 	rules      int // how many have been made, which gives each its own priority
 }
 
 // New builds the sites that the links name, and joins them. Each link brings its
 // reverse with it. Links start unthrottled. The seed decides which packets are lost.
 func New(links []Link, seed uint64) (Network, error) {
-	s := &sites{seed: seed, byName: map[string]*site{}, devices: map[Link]int{}, lines: map[entrance]*line{}}
+	s := &sites{
+		seed: seed, byName: map[string]*site{}, devices: map[Link]int{},
+		machines: map[*Machine]*namespace{}, lines: map[entrance]*line{}, pathLines: map[path]*line{},
+	}
 	for _, link := range links {
 		if err := s.addLink(link); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -111,7 +119,7 @@ func (s *sites) add(name string, mayLeave bool) (*Machine, error) {
 	s.namespaces = append(s.namespaces, space)
 	site.machines++
 	address, device := site.prefix(site.machines, 32), fmt.Sprintf("machine%d", site.machines)
-	near, far, err := site.join(device, space, "eth0")
+	near, far, err := site.join(device, space, card)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +131,9 @@ func (s *sites) add(name string, mayLeave bool) (*Machine, error) {
 		space.AddrAdd(far, &netlink.Addr{IPNet: address}),
 		space.route(unix.RT_TABLE_MAIN, reach, far),
 		site.route(unix.RT_TABLE_MAIN, address, near))
-	return &Machine{Site: name, Address: net.JoinHostPort(address.IP.String(), serverPort), device: device, enter: space.enter}, err
+	machine := &Machine{Site: name, Address: net.JoinHostPort(address.IP.String(), serverPort), device: device, enter: space.enter}
+	s.machines[machine] = space
+	return machine, err
 }
 
 func (s *sites) Close() error {
@@ -133,9 +143,12 @@ func (s *sites) Close() error {
 	for _, line := range s.lines {
 		err = errors.Join(err, line.close())
 	}
+	for _, line := range s.pathLines {
+		err = errors.Join(err, line.close())
+	}
 	for _, space := range s.namespaces {
 		err = errors.Join(err, space.close())
 	}
-	s.lines, s.namespaces = nil, nil
+	s.lines, s.pathLines, s.namespaces = nil, nil, nil
 	return err
 }

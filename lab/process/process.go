@@ -19,6 +19,7 @@ import (
 const (
 	restartDelay = time.Second
 	stopPatience = 30 * time.Second
+	blockBytes   = 512 // the unit of getrusage(2)
 )
 
 // Process is a server that can be started many times. It is safe for concurrent use.
@@ -31,14 +32,14 @@ type Process struct {
 	Died func(error)
 
 	mutex   sync.Mutex
-	current *run          // nil while the server is meant to be down
-	spent   time.Duration // CPU time of the runs that have ended
+	current *run  // nil while the server is meant to be down
+	spent   Usage // by the runs that have ended
 }
 
 type run struct {
 	command *exec.Cmd
 	ended   chan struct{}
-	counted bool // its CPU time is in spent; guarded by the Process's mutex
+	counted bool // its usage is in spent; guarded by the Process's mutex
 }
 
 // Start starts the server, unless it is running.
@@ -73,7 +74,10 @@ func (p *Process) supervise(r *run) {
 	_ = r.command.Wait() // the state below says all that the error would
 	state := r.command.ProcessState
 	p.mutex.Lock()
-	p.spent += state.UserTime() + state.SystemTime()
+	p.spent.CPU += state.UserTime() + state.SystemTime()
+	if usage, known := state.SysUsage().(*syscall.Rusage); known {
+		p.spent.Written += int64(usage.Oublock) * blockBytes
+	}
 	r.counted = true
 	unasked := p.current == r
 	p.mutex.Unlock()
@@ -150,13 +154,14 @@ func (p *Process) signal(signal os.Signal) error {
 type Usage struct {
 	CPU      time.Duration // over all its runs
 	Resident int64         // bytes of memory now; zero if it is down, or there is no /proc
+	Written  int64         // bytes that it has given the kernel to put on a disk, over all its runs; a tmpfs is no disk
 }
 
-// Usage reads the server's use of CPU and memory from /proc.
+// Usage reads the server's use of CPU, memory and disk from /proc.
 func (p *Process) Usage() Usage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	usage := Usage{CPU: p.spent}
+	usage := p.spent
 	if p.current == nil || p.current.counted {
 		return usage
 	}
@@ -164,6 +169,9 @@ func (p *Process) Usage() Usage {
 		if stat, err := process.Stat(); err == nil {
 			usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
 			usage.Resident = int64(stat.ResidentMemory())
+		}
+		if counts, err := process.IO(); err == nil {
+			usage.Written += int64(counts.WriteBytes)
 		}
 	}
 	return usage

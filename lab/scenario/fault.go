@@ -28,6 +28,18 @@ const (
 	Truncate  Kind = "truncate"
 )
 
+// The faults that leave a node running, but badly. Chaos does not draw them.
+const (
+	Stutter   Kind = "stutter"    // it runs for only a part of each real second
+	DropLarge Kind = "drop-large" // large packets to or from some nodes vanish
+	SlowCard  Kind = "slow-card"
+	LossyCard Kind = "lossy-card"
+	SlowDisk  Kind = "slow-disk"
+)
+
+// PowerLoss kills a node without closing its connections, and drops what it had not synced. Chaos does not draw it.
+const PowerLoss Kind = "power-loss"
+
 // Replace kills an origin node for good, and a while later runs the command that moves
 // its seats to other nodes. It lasts until that is done. Chaos does not draw it.
 const Replace Kind = "replace"
@@ -53,6 +65,12 @@ var (
 	linkKinds = []Kind{Cut, Loss, Budget}
 )
 
+// These have the faults that chaos does not draw too.
+var (
+	allNodeKinds = slices.Concat(nodeKinds, []Kind{Replace, Roll, Stutter, DropLarge, SlowCard, LossyCard, SlowDisk, PowerLoss})
+	allLinkKinds = slices.Concat(linkKinds, []Kind{Narrow})
+)
+
 // Destroys reports whether the fault loses data that a node had stored.
 func (k Kind) Destroys() bool { return slices.Contains(diskKinds, k) }
 
@@ -61,25 +79,39 @@ func (k Kind) Kills() bool { return k == Kill || k.Destroys() }
 
 // NeedsNamespaces reports whether the fault needs the right to make namespaces or mounts.
 func (k Kind) NeedsNamespaces() bool {
-	return slices.Contains([]Kind{Isolate, Unplug, Slow, FullDisk, Cut, Loss, Narrow}, k)
+	return slices.Contains([]Kind{Isolate, Unplug, Slow, FullDisk, Cut, Loss, Narrow, DropLarge, SlowCard, LossyCard}, k) || k.NeedsDevice()
 }
+
+// NeedsDevice reports whether the fault needs its nodes to have block devices of their own.
+func (k Kind) NeedsDevice() bool { return k == SlowDisk || k == PowerLoss }
 
 // Leader stands for the origin node that leads the most groups when a fault begins.
 const Leader = "leader"
 
+// Importer stands for the relay of the first region that imports the most partitions when a fault begins.
+const Importer = "importer"
+
 // Fault is one thing that goes wrong, for a while.
 type Fault struct {
+	// Name, if set, lets the fault be run alone, and is in the names of its figures.
+	Name  string
 	At    Span // from the end of the warm-up
 	Do    Kind
 	Nodes Patterns
 	Links Patterns
 	For   Span
 
-	From   Patterns      // isolate: only from these nodes
+	From   Patterns      // isolate: only from these nodes; drop-large: what these nodes send to it
+	To     Patterns      // drop-large: what it sends to these nodes
 	Age    Span          // old-disk: how old
 	By     time.Duration // clock: how far; slow: how late, in real time
-	Chance float64       // loss: of a drop; slow: of a duplicate
-	Scale  float64       // budget, narrow: a factor on the run's budget
+	Chance float64       // loss, lossy-card: of a drop; slow: of a duplicate
+	// Scale is a rate, in budgets of a link: for budget, narrow, slow-card and slow-disk.
+	// For stutter it is the part of each second in which the node runs.
+	Scale float64
+
+	// Sick says that status must name the fault's one node while it lasts. The figures named sick_ show whether it did.
+	Sick bool
 
 	// Topologies, if set, are the only ones in which the fault happens.
 	Topologies []string
@@ -87,23 +119,32 @@ type Fault struct {
 	Drawn bool `yaml:"-"` // by chaos
 }
 
-// MayStrike reports whether the fault names a node, or names the leader and the node could be that.
+// MayStrike reports whether the fault names a node, or names a job that the node could have.
 func (f Fault) MayStrike(node Node) bool {
-	return f.Nodes.Match(node.Name) || node.Role == Origin && slices.Contains(f.Nodes, Leader)
+	mayLead := node.Role == Origin && slices.Contains(f.Nodes, Leader)
+	mayImport := node.Role == Relay && node.Site == regionNames[0] && slices.Contains(f.Nodes, Importer)
+	return f.Nodes.Match(node.Name) || mayLead || mayImport
 }
 
 func (f Fault) String() string {
 	text := fmt.Sprintf("%s %s", f.Do, strings.Join(slices.Concat(f.Nodes, f.Links), ", "))
 	switch f.Do {
-	case Isolate:
+	case Isolate, DropLarge:
 		if len(f.From) > 0 {
 			text += " from " + strings.Join(f.From, ", ")
 		}
+		if len(f.To) > 0 {
+			text += " to " + strings.Join(f.To, ", ")
+		}
+	case Stutter:
+		text += fmt.Sprintf(" to %.0f ms a second", 1000*f.Scale)
+	case SlowCard, SlowDisk:
+		text += fmt.Sprintf(" at %.2f budgets", f.Scale)
 	case OldDisk:
 		text += fmt.Sprintf(" (%s old)", f.Age)
 	case Clock, Slow:
 		text += fmt.Sprintf(" by %s", f.By)
-	case Loss:
+	case Loss, LossyCard:
 		text += fmt.Sprintf(" of %.0f%%", 100*f.Chance)
 	case Budget, Narrow:
 		text += fmt.Sprintf(" to %.2f times", f.Scale)
@@ -116,23 +157,23 @@ func (f Fault) check(s Setting) error {
 	var names []string
 	patterns := f.Nodes
 	switch {
-	case slices.Contains(linkKinds, f.Do) || f.Do == Narrow:
+	case slices.Contains(allLinkKinds, f.Do):
 		patterns = f.Links
 		for _, link := range s.Links() {
 			names = append(names, link.String())
 		}
-	case (slices.Contains(nodeKinds, f.Do) || f.Do == Replace || f.Do == Roll) && s.System == Freshet:
+	case slices.Contains(allNodeKinds, f.Do) && s.System == Freshet:
 		for _, node := range s.Nodes() {
 			names = append(names, node.Name)
 		}
 	default:
-		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", append(linkKinds, Narrow), append(nodeKinds, Replace, Roll))
+		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", allLinkKinds, allNodeKinds)
 	}
 	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
-		return fmt.Errorf("name links for %v, and nodes for the other faults", append(linkKinds, Narrow))
+		return fmt.Errorf("name links for %v, and nodes for the other faults", allLinkKinds)
 	}
-	for _, pattern := range slices.Concat(patterns, f.From) {
-		if pattern != Leader && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
+	for _, pattern := range slices.Concat(patterns, f.From, f.To) {
+		if pattern != Leader && pattern != Importer && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
 			return fmt.Errorf("%q matches none of %s", pattern, strings.Join(names, ", "))
 		}
 	}
@@ -149,10 +190,16 @@ func (f Fault) checkAmounts(s Setting) error {
 		return errors.New("age: the disk must date from within the run")
 	case (f.Do == Clock || f.Do == Slow) && f.By == 0:
 		return errors.New("by: say how much")
-	case f.Do == Loss && f.Chance <= 0:
+	case (f.Do == Loss || f.Do == LossyCard) && f.Chance <= 0:
 		return errors.New("chance: say how much is lost, such as 0.1")
-	case (f.Do == Budget || f.Do == Narrow) && f.Scale <= 0:
+	case slices.Contains([]Kind{Budget, Narrow, SlowCard, SlowDisk}, f.Do) && f.Scale <= 0:
 		return errors.New("scale: give a factor, such as 0.5")
+	case f.Do == Stutter && (f.Scale <= 0 || f.Scale >= 1):
+		return errors.New("scale: give the part of each second in which the node runs, such as 0.4")
+	case f.Do == DropLarge && len(f.From)+len(f.To) == 0:
+		return errors.New("say whose large packets are dropped: give from, to or both")
+	case f.Sick && (f.Name == "" || len(f.Nodes) != 1):
+		return errors.New("sick: give the fault a name, and one node")
 	}
 	return nil
 }

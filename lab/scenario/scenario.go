@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -64,6 +65,28 @@ func Load(name string) (*Scenario, error) {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
 	return s, nil
+}
+
+// KeepOnly drops every fault but the one of a name, and the time that the others took.
+// The calm before the first fault stays, and so does that after the last.
+func (s *Scenario) KeepOnly(name string) error {
+	var names []string
+	first, last := s.Measure.Model(s.Setting), time.Duration(0)
+	for _, fault := range s.Faults {
+		first = min(first, fault.At.Model(s.Setting))
+		last = max(last, fault.At.Model(s.Setting)+fault.For.Model(s.Setting))
+		if fault.Name != "" {
+			names = append(names, fault.Name)
+		}
+	}
+	if !slices.Contains(names, name) {
+		return fmt.Errorf("%s has no fault named %q: its named faults are %v", s.Name, name, names)
+	}
+	kept := s.Faults[slices.IndexFunc(s.Faults, func(fault Fault) bool { return fault.Name == name })]
+	kept.At = Span{Length: first}
+	calmAfter := s.Measure.Model(s.Setting) - last
+	s.Faults, s.Measure = []Fault{kept}, Span{Length: first + kept.For.Model(s.Setting) + calmAfter}
+	return nil
 }
 
 // Timeline checks the scenario, and returns its faults with those that chaos draws.

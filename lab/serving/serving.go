@@ -127,8 +127,7 @@ func (b *bench) start(ctx context.Context) error {
 		b.cluster, err = cluster.Start(cluster.Options{
 			Setting: direct.Setting, Tables: []cluster.Table{{Name: table, Format: "fp16", Dimension: dimension}},
 			Network: b.network, Program: program, Scratch: b.scratch, Logs: b.Out, NoTLS: b.NoTLS,
-			Fillable: func(scenario.Node) bool { return false },
-			Died:     func(node *cluster.Node, err error) { b.abort(fmt.Errorf("%s ended by itself: %w", node.Name, err)) },
+			Died: func(node *cluster.Node, err error) { b.abort(fmt.Errorf("%s ended by itself: %w", node.Name, err)) },
 		})
 		return err
 	})

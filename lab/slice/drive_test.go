@@ -42,9 +42,8 @@ func startCluster(t *testing.T, precision string) machine.Plan {
 	s := must(scenario.Load(plan.Scenario))
 	c := must(cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: cluster.Tables(must(s.LoadWorkload()), s.Precision), Network: network.Loopback(), Scratch: folder, Logs: folder,
-		Program:  must(binary.Build(t.Context(), binary.Freshet, folder, false)),
-		Fillable: func(scenario.Node) bool { return false },
-		Died:     func(node *cluster.Node, err error) { t.Errorf("%s died: %v", node.Name, err) },
+		Program: must(binary.Build(t.Context(), binary.Freshet, folder, false)),
+		Died:    func(node *cluster.Node, err error) { t.Errorf("%s died: %v", node.Name, err) },
 	}))
 	t.Cleanup(func() { c.Close() })
 	var roster strings.Builder

@@ -21,7 +21,14 @@ const (
 	longestLife = 3 * time.Second
 	// freezing is how long a paused process may take to stop.
 	freezing = 100 * time.Millisecond
+	// largestPacket is the most bytes that pass drop-large.
+	largestPacket = 1400
+	// slowDiskWrites is how many writes a slow disk does in a real second. An fsync takes about three.
+	slowDiskWrites = 5
 )
+
+// mayOverlap lists the faults that need not wait until another fault on their node has ended.
+var mayOverlap = []scenario.Kind{scenario.Isolate, scenario.Unplug, scenario.Slow, scenario.Clock, scenario.DropLarge, scenario.LossyCard}
 
 // attack is one fault on some nodes.
 type attack struct {
@@ -33,7 +40,7 @@ type attack struct {
 }
 
 func (a *attack) run(ctx context.Context) error {
-	if !slices.Contains([]scenario.Kind{scenario.Isolate, scenario.Unplug, scenario.Slow, scenario.Clock}, a.Do) {
+	if !slices.Contains(mayOverlap, a.Do) {
 		for _, node := range a.nodes {
 			defer a.takeTurn(node.Name)()
 		}
@@ -47,6 +54,8 @@ func (a *attack) run(ctx context.Context) error {
 		return a.replace(ctx, length)
 	case scenario.Roll:
 		return a.roll(ctx)
+	case scenario.PowerLoss:
+		return a.losePower(ctx, length)
 	}
 	if a.Do.Kills() {
 		for _, node := range a.nodes {
@@ -62,6 +71,17 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 		return a.network.Isolate(node.Machine, a.others(node))
 	case scenario.Slow:
 		return a.network.ImpairLocal(node.Machine, network.Impairment{Delay: a.By, Duplicate: a.Chance})
+	case scenario.Stutter:
+		return stutter(node, a.Scale), nil
+	case scenario.DropLarge:
+		return a.impairPaths(node, a.machines(a.From), a.machines(a.To), network.Impairment{Largest: largestPacket})
+	case scenario.LossyCard:
+		everyone := append(a.machines(scenario.Patterns{"*"}), a.clients[node.Site], a.cluster.Operator)
+		return a.impairPaths(node, everyone, everyone, network.Impairment{Loss: a.Chance})
+	case scenario.SlowCard:
+		return a.network.SlowCard(node.Machine, a.Scale*a.Setting.Budget())
+	case scenario.SlowDisk:
+		return node.Folder.Throttle(int64(a.Scale*a.Setting.Budget()/8), slowDiskWrites)
 	case scenario.Clock:
 		return func() error { return node.Clock.Set(0) }, node.Clock.Set(a.By)
 	case scenario.FullDisk:
@@ -90,7 +110,8 @@ func (a *attack) absent(node *cluster.Node, bringBack func() error) network.Undo
 
 func (a *attack) others(node *cluster.Node) []*network.Machine {
 	var machines []*network.Machine
-	if len(a.From) == 0 {
+	// Or the operator might ask an origin node that is cut from its peers, and take its narrow view for the cluster's.
+	if len(a.From) == 0 || slices.ContainsFunc(a.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Origin && a.From.Match(n.Name) }) {
 		machines = append(machines, a.cluster.Operator)
 	}
 	for _, other := range a.cluster.Nodes {
@@ -102,6 +123,81 @@ func (a *attack) others(node *cluster.Node) []*network.Machine {
 		machines = append(machines, a.clients[node.Site])
 	}
 	return machines
+}
+
+func (a *attack) machines(patterns scenario.Patterns) []*network.Machine {
+	var machines []*network.Machine
+	for _, node := range a.cluster.Nodes {
+		if patterns.Match(node.Name) {
+			machines = append(machines, node.Machine)
+		}
+	}
+	return machines
+}
+
+// impairPaths impairs what some machines send to a node, and what it sends to some others.
+func (a *attack) impairPaths(node *cluster.Node, from, to []*network.Machine, impairment network.Impairment) (network.Undo, error) {
+	own := []*network.Machine{node.Machine}
+	undoIn, err := a.network.ImpairPaths(from, own, impairment)
+	if err != nil {
+		return nil, err
+	}
+	undoOut, err := a.network.ImpairPaths(own, to, impairment)
+	if err != nil {
+		return nil, errors.Join(err, undoIn())
+	}
+	return func() error { return errors.Join(undoIn(), undoOut()) }, nil
+}
+
+// stutter lets a node run for only a part of each real second, until it is undone.
+func stutter(node *cluster.Node, part float64) network.Undo {
+	running := time.Duration(part * float64(time.Second))
+	ctx, stop := context.WithCancel(context.Background())
+	var stuttering errgroup.Group
+	stuttering.Go(func() error {
+		for sleep(ctx, running) {
+			err := node.Pause()
+			sleep(ctx, time.Second-running)
+			if err := errors.Join(err, node.Resume()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return func() error {
+		stop()
+		return stuttering.Wait()
+	}
+}
+
+// losePower takes all the nodes down in the same moment. They are frozen and disconnected before they are
+// killed, so that none sees another die or its own disk fail, and no peer is told that a connection has closed.
+func (a *attack) losePower(ctx context.Context, length time.Duration) error {
+	for _, node := range a.nodes {
+		if err := node.Pause(); err != nil {
+			return err
+		}
+	}
+	var nodes errgroup.Group
+	for _, node := range a.nodes {
+		nodes.Go(func() error {
+			restart := a.absent(node, node.Start)
+			reconnect, err := a.network.Disconnect(node.Machine)
+			if err != nil {
+				return err
+			}
+			if err := node.Folder.CutPower(); err != nil {
+				return err
+			}
+			node.Kill()
+			sleep(ctx, length)
+			if err := errors.Join(node.Folder.RestorePower(), reconnect()); err != nil {
+				return err
+			}
+			return restart()
+		})
+	}
+	return nodes.Wait()
 }
 
 func (a *attack) damageDisk(node *cluster.Node) (err error) {

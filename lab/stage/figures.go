@@ -39,6 +39,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 		r.reviewSettling()
 		r.reviewRecovered()
 	}
+	r.reviewSickness()
 	for _, violation := range s.violations {
 		r.result.Violate(violation.Promise, violation.At, violation.Text)
 	}
@@ -86,6 +87,21 @@ func (r *review) count(role scenario.Role) int {
 	return len(r.snapshots[0].usage[role])
 }
 
+// copies returns how many times the watched servers of a role hold the model between them.
+func (r *review) copies(role scenario.Role) float64 {
+	const originCopies, relayCopies = 3, 2
+	servers := float64(r.count(role))
+	switch {
+	case r.System != scenario.Freshet:
+		return servers
+	case role == scenario.Origin:
+		return originCopies * servers / float64(r.Origins)
+	case role == scenario.Relay:
+		return relayCopies * servers / float64(r.Relays)
+	}
+	return servers / float64(r.Shards)
+}
+
 func (r *review) snapshotsBetween(from, to time.Duration) []snapshot {
 	return slices.DeleteFunc(slices.Clone(r.snapshots), func(s snapshot) bool { return s.at < from || s.at > to })
 }
@@ -95,26 +111,28 @@ func (r *review) reviewUsage() {
 	if len(snapshots) < 2 {
 		return
 	}
-	var hosts, origin int64
+	var hosts, relays, origin int64
 	for _, s := range snapshots {
 		hosts = max(hosts, s.total(scenario.Host).Resident)
+		relays = max(relays, s.total(scenario.Relay).Resident)
 		origin = max(origin, s.largest(scenario.Origin))
 	}
 	if hosts == 0 {
 		return // there is no /proc
 	}
-	copies := float64(r.count(scenario.Host))
-	if r.System == scenario.Freshet {
-		copies /= float64(r.Shards)
-	}
 	modelBytes := r.laws.ServedBytes(int64(r.Size))
-	r.set("host_memory_ratio", float64(hosts)/(copies*modelBytes))
+	r.set("host_memory_ratio", float64(hosts)/(r.copies(scenario.Host)*modelBytes))
+	r.set("relay_memory_ratio", float64(relays)/(r.copies(scenario.Relay)*modelBytes))
 	r.set("origin_memory_ratio", float64(origin)/modelBytes)
 
 	first, last := snapshots[0], snapshots[len(snapshots)-1]
 	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
 		used := last.total(role).CPU - first.total(role).CPU
 		r.set(string(role)+"_cores", used.Seconds()/r.Real(last.at-first.at).Seconds()/float64(r.count(role)))
+		written := float64(last.total(role).Written - first.total(role).Written)
+		days := (last.at - first.at).Hours() / 24
+		r.set(string(role)+"_disk_bytes", written)
+		r.set(string(role)+"_disk_writes_per_day", written/days/(r.copies(role)*modelBytes))
 	}
 	rows := r.rowsPublished(first.at, last.at)
 	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))

@@ -29,6 +29,7 @@ func (s snapshot) total(role scenario.Role) (sum process.Usage) {
 	for _, usage := range s.usage[role] {
 		sum.CPU += usage.CPU
 		sum.Resident += usage.Resident
+		sum.Written += usage.Written
 	}
 	return sum
 }

@@ -37,6 +37,10 @@ func (r *review) reviewFaults() {
 	r.reviewOutages(began)
 	r.reviewRise(began)
 	concerned, others := r.splitRegions()
+	if r.shaped && len(concerned) > 0 && recovered < r.to {
+		inbound := func(link network.Link) bool { return slices.Contains(concerned, link.To) }
+		r.set("recovery_bytes", r.meter.bytes(r.Real(ended), r.Real(recovered), inbound)/float64(len(concerned)))
+	}
 	if len(concerned) > 0 && len(others) > 0 {
 		usual := r.meanStaleness(others, began-calmBefore, began)
 		worst := max(r.meanStaleness(others, began, recovered), r.meanStaleness(others, ended, max(recovered, ended+calmBefore)))

@@ -74,7 +74,8 @@ type stage struct {
 	start   time.Time
 	running atomic.Bool // start is set
 
-	snapshots  []snapshot // written only by monitor, and read once it has returned
+	snapshots  []snapshot                      // written only by monitor, and read once it has returned
+	imports    map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones report.Figures
 
 	mutex      sync.Mutex
@@ -188,6 +189,7 @@ func (s *stage) perform(ctx context.Context) error {
 	defer watchers.Wait()
 	defer stopWatching()
 	watchers.Go(func() { s.monitor(watching) })
+	watchers.Go(func() { s.watchImports(watching) })
 	if s.shaped {
 		watchers.Go(func() {
 			if err := s.network.Watch(watching, s.start, sampleEvery, s.meter.record); err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/folder"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/report"
 	"github.com/larkfeed/freshet/lab/scenario"
@@ -22,6 +23,8 @@ import (
 type event struct {
 	kind         scenario.Kind
 	what         string
+	name         string // of the fault, if it has one
+	sick         bool   // status must name its node
 	nodes        []*cluster.Node
 	began, ended time.Duration // ended is zero while it lasts
 }
@@ -117,6 +120,9 @@ func (d *director) choose(ctx context.Context, patterns scenario.Patterns) ([]*c
 		}
 		patterns = slices.Concat(patterns, scenario.Patterns{leader.Name})
 	}
+	if slices.Contains(patterns, scenario.Importer) {
+		patterns = slices.Concat(patterns, scenario.Patterns{d.cluster.Importer(ctx, d.RegionNames()[0]).Name})
+	}
 	return slices.DeleteFunc(slices.Clone(d.cluster.Nodes), func(node *cluster.Node) bool { return !patterns.Match(node.Name) }), nil
 }
 
@@ -169,8 +175,8 @@ func sustain[Victim any](ctx context.Context, length time.Duration, victims []Vi
 
 // begin records that a fault has begun, and returns what records its end.
 func (s *stage) begin(fault scenario.Fault, nodes []*cluster.Node) (end func()) {
-	e := &event{kind: fault.Do, what: fault.String(), nodes: nodes, began: s.now()}
-	if slices.Contains(fault.Nodes, scenario.Leader) {
+	e := &event{kind: fault.Do, what: fault.String(), name: fault.Name, sick: fault.Sick, nodes: nodes, began: s.now()}
+	if slices.Contains(fault.Nodes, scenario.Leader) || slices.Contains(fault.Nodes, scenario.Importer) {
 		e.what += " (" + nodes[0].Name + ")"
 	}
 	s.say("%9s  fault: %s, for %s", report.Clock(e.began.Seconds()), e.what, fault.For)
@@ -184,11 +190,25 @@ func (s *stage) begin(fault scenario.Fault, nodes []*cluster.Node) (end func()) 
 	}
 }
 
-// isFilled reports whether some fault may fill a node's disk.
-func (s *stage) isFilled(node scenario.Node) bool {
-	return slices.ContainsFunc(s.timeline, func(f scenario.Fault) bool {
-		return f.Do == scenario.FullDisk && f.MayStrike(node)
-	})
+// newFolder gives a node the kind of disk that the faults which may strike it need.
+func (s *stage) newFolder(node scenario.Node, path string) (*folder.Folder, error) {
+	var fillable, device bool
+	for _, fault := range s.timeline {
+		if fault.MayStrike(node) {
+			fillable = fillable || fault.Do == scenario.FullDisk
+			device = device || fault.Do.NeedsDevice()
+		}
+	}
+	switch {
+	case fillable && device:
+		return nil, errors.New("a disk that full-disk fills cannot also be slow or lose power: give those faults to another node")
+	case fillable:
+		return folder.NewFillable()
+	case device:
+		const room = 16 << 30 // for logs. It takes no space until it is written.
+		return folder.NewOnDevice(s.scratch, room+10*int64(s.Size))
+	}
+	return folder.New(path)
 }
 
 // nodeDied excuses a node that gives up with an error while its disk is full.
