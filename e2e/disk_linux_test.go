@@ -16,7 +16,8 @@ func TestAFullDiskIsReportedAndStopsNothing(t *testing.T) {
 	plan := smallest()
 	plan.Settings += "\nstaleness: {target: 20s, bound: 10m}" // a failed checkpoint is tried again after 2 s
 	c := start(t, plan)
-	victims := []*local.Process{c.Relays["europe"][0], c.Hosts[0]}
+	relay := c.Relays["europe"][0]
+	victims := []*local.Process{relay, c.Hosts[0]}
 	for _, victim := range victims {
 		c.must(victim.Stop())
 		if err := syscall.Mount("tmpfs", victim.Data, "tmpfs", 0, "size=4k"); err != nil {
@@ -32,22 +33,20 @@ func TestAFullDiskIsReportedAndStopsNothing(t *testing.T) {
 	ranker := newRanker(c.reader("europe"), trainer)
 	stopRanking := c.inBackground(func() error { return ranker.step(c.ctx) })
 
-	// With room for a part of a checkpoint the trouble stays, and with room for all it ends.
+	// With room for a part of a checkpoint the relay's trouble stays, and with room for all it ends.
+	// A running host writes no rows, so its own ends once there is room for the folder's identity.
 	for _, stage := range []struct {
 		size     string
 		warnings int
-	}{{"4k", len(victims)}, {"64k", len(victims)}, {"64m", 0}} {
-		var failures []float64
+	}{{"4k", len(victims)}, {"64k", 1}, {"64m", 0}} {
 		for _, victim := range victims {
 			c.must(syscall.Mount("tmpfs", victim.Data, "tmpfs", syscall.MS_REMOUNT, "size="+stage.size))
-			failures = append(failures, c.metric(victim, "freshet_checkpoint_failures_total"))
 		}
+		failures := c.metric(relay, "freshet_checkpoint_failures_total")
 		c.publishBulk(trainer)
 		c.await(func() error {
-			for i, victim := range victims {
-				if stage.warnings > 0 && c.metric(victim, "freshet_checkpoint_failures_total") == failures[i] {
-					return fmt.Errorf("%s has not tried a checkpoint on %s", victim.Name, stage.size)
-				}
+			if stage.warnings > 0 && c.metric(relay, "freshet_checkpoint_failures_total") == failures {
+				return fmt.Errorf("%s has not tried a checkpoint on %s", relay.Name, stage.size)
 			}
 			if warnings := fmt.Sprint(c.status().Warnings); strings.Count(warnings, "cannot write checkpoints") != stage.warnings {
 				return fmt.Errorf("on %s, status warns of %s", stage.size, warnings)

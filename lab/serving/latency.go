@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 )
 
@@ -14,8 +13,8 @@ type chore func(context.Context) (meanwhile func() error, err error)
 
 // measureLatency times the same stream of lookups beside each chore, in turn.
 func (b *bench) measureLatency(ctx context.Context) error {
-	names := []string{"quiet", "applying", "catching up", "checkpoint"}
-	chores := []chore{b.quiet, b.applying, b.catchingUp, b.checkpointing}
+	names := []string{"quiet", "applying", "catching up"}
+	chores := []chore{b.quiet, b.applying, b.catchingUp}
 	pooled := make([]latencies, len(chores))
 	for range b.Rounds {
 		for i, begin := range chores {
@@ -76,26 +75,4 @@ func (b *bench) catchingUp(ctx context.Context) (func() error, error) {
 		changed[i] = uint64((b.cursor - 1 - i*b.model.rows()/4/len(changed)) % b.model.rows())
 	}
 	return func() error { return b.awaitRows(ctx, changed) }, b.node.Resume()
-}
-
-// checkpointing starts the host on an empty disk, since a host saves all its rows as soon as it is full.
-func (b *bench) checkpointing(ctx context.Context) (func() error, error) {
-	if err := errors.Join(b.refill(), b.awaitLevel(ctx)); err != nil {
-		return nil, err
-	}
-	return func() error { return await(ctx, b.saved) }, nil
-}
-
-func (b *bench) saved() error {
-	entries, err := os.ReadDir(b.node.Folder.Path)
-	var size int64
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil { // or it has just been renamed
-			size += info.Size()
-		}
-	}
-	if err == nil && size < int64(b.Size) {
-		return fmt.Errorf("the host has saved only %d bytes", size)
-	}
-	return err
 }

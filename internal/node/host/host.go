@@ -230,6 +230,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 			Cluster: cluster.Cluster, Role: "host", Node: fmt.Sprintf("%s, shard %s", h.options.Region, h.options.Shard),
 			Partitions: partitions, Groups: groups,
 		},
+		Saving: regional.SaveAtStop,
 		Port:   h.port,
 		Chores: chores,
 	})

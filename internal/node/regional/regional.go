@@ -1,12 +1,11 @@
 // Package regional is what relays and hosts have in common: a replica that is
-// loaded from checkpoints, kept fresh by feeds, and saved as it goes.
+// loaded from checkpoints, kept fresh by feeds, and saved again.
 package regional
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +36,7 @@ type Options struct {
 	Holds  []partition.ID
 	Folder disk.FS
 	Owner  disk.Identity
+	Saving Saving
 	Port   *port.Port
 	// Chores paces feeds and checkpoints. It is nil on a relay, which has no lookups to spare.
 	Chores *chore.Pacer
@@ -115,37 +115,15 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.Exchange.Run(ctx, n.options.Port.Feeds) })
-	tasks.Go(func() error { n.keepSaved(ctx); return nil })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
+	saverEnded := make(chan struct{})
+	go func() {
+		n.keepSaved(ctx)
+		close(saverEnded)
+	}()
 	err := tasks.Wait()
-	n.Cache.SaveAll()
+	n.saveAtStop(saverEnded)
 	return err
-}
-
-func (n *Node) load(ctx context.Context) {
-	start := clock.Now()
-	var loads errgroup.Group
-	loads.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range n.options.Holds {
-		loads.Go(func() error {
-			if ctx.Err() == nil {
-				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
-			}
-			return ctx.Err()
-		})
-	}
-	if loads.Wait() == nil {
-		n.loaded.Store(true)
-		n.log.Info("loaded the disk", "partitions", len(n.options.Holds), "took", clock.Now()-start)
-	}
-}
-
-func (n *Node) keepSaved(ctx context.Context) {
-	for ctx.Err() == nil {
-		if !n.Cache.SaveNext(clock.Now()) {
-			clock.Sleep(ctx, pollEvery)
-		}
-	}
 }
 
 func (n *Node) logReadiness(ctx context.Context) {

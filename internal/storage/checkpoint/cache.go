@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -26,9 +27,11 @@ type Copy interface {
 	Ready(now time.Duration) error
 }
 
-// Cache is the data folder of a relay or host: a file for each partition,
-// rewritten in turn. No promise rests on it. So damage costs a refill from
-// peers, and a disk that cannot be written costs a warning, but neither stops the node.
+// Cache is the data folder of a relay or host, with a file for each partition.
+// No promise rests on it. So damage costs a refill from peers, and a disk that
+// cannot be written costs a warning, but neither stops the node.
+//
+// While it runs, a relay calls SaveNext, and a plain host calls Expire. Both call SaveAll as they stop.
 //
 // Loads may run together. Saves must run one at a time, after the loads.
 type Cache struct {
@@ -46,6 +49,8 @@ type Cache struct {
 	mu     sync.Mutex // guards the fields below, and each file's failure
 	files  []*file    // by partition; nil where none is held
 	totals Totals
+	// unsigned is why the folder's identity could not be written, until it is.
+	unsigned error
 }
 
 type file struct {
@@ -55,6 +60,8 @@ type file struct {
 	schedule
 	// failure is why the last save failed, if it did.
 	failure error
+	// expired says that Expire has removed the file.
+	expired bool
 }
 
 // Totals counts what a Cache has done.
@@ -132,6 +139,9 @@ func (c *Cache) sign() error {
 		err = disk.WriteClusterID(c.folder, c.id)
 	}
 	c.signed = err == nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsigned = err
 	return err
 }
 
@@ -182,13 +192,36 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 	return true
 }
 
+// Expire takes the place of SaveNext on a node that writes no rows as it runs. It removes the
+// files of the last stop once they are out of date. After a crash, those would take longer
+// to load and correct than a fill takes, and until then they would keep deleted rows on the disk.
+//
+// It also lets the copies drop their tombstones. Those wait for a saved frontier only so that no
+// checkpoint, written while rows change, misses a delete above the frontier that it claims. The
+// checkpoint of the next stop will claim a frontier no lower than the present one.
+func (c *Cache) Expire(now time.Duration) {
+	_ = c.sign() // Trouble reports a failure
+	for _, f := range c.files {
+		if f == nil {
+			continue
+		}
+		f.copy.Saved(math.MaxUint64)
+		changed, held := f.copy.Unsaved()
+		if !f.expired && f.outdated(now, c.target, changed, held) {
+			err := c.folder.Remove(f.name)
+			f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
+		}
+	}
+}
+
 // SaveAll saves every partition that has changed, for a clean stop.
+// If the node is killed meanwhile, each partition has its new file or the file that it had.
 func (c *Cache) SaveAll() {
 	for _, f := range c.files {
 		if f == nil {
 			continue
 		}
-		if changed, _ := f.copy.Unsaved(); changed > 0 || f.failure != nil {
+		if changed, _ := f.copy.Unsaved(); changed > 0 || f.failure != nil || f.expired {
 			c.save(f)
 		}
 	}
@@ -199,7 +232,7 @@ func (c *Cache) save(f *file) {
 	if errors.Is(err, rowset.ErrDamaged) {
 		return // the disk is not at fault, and the copy is saved once it has repaired itself
 	}
-	if err != nil && c.Trouble() == nil {
+	if err != nil && f.failure == nil {
 		c.log.Error("cannot write a checkpoint; serving goes on from memory", "file", f.name, "error", err)
 	}
 	c.mu.Lock()
@@ -237,6 +270,9 @@ func (c *Cache) Trouble() error {
 		if f != nil && f.failure != nil {
 			return fmt.Errorf("cannot write checkpoints (%w): rows are still served, but a restart will be slow and tombstones are kept; free or replace the disk", f.failure)
 		}
+	}
+	if c.unsigned != nil {
+		return fmt.Errorf("cannot write checkpoints (%w): rows are still served, but a restart will be slow; free or replace the disk", c.unsigned)
 	}
 	return nil
 }

@@ -210,3 +210,47 @@ func TestRowsOfAnUnknownOrAnotherClusterAreNotLoaded(t *testing.T) {
 		t.Errorf("reading the file as another cluster's gave %v", err)
 	}
 }
+
+func TestAHostWritesNoRowsUntilItStops(t *testing.T) {
+	folder := disk.NewMemory()
+	n := start(t, folder, owner)
+	folder.Inject(func(operation disk.Operation, name string) error {
+		if operation != disk.Remove {
+			t.Errorf("a running host did %v to %s", operation, name)
+		}
+		return nil
+	})
+	for version := row.Version(1); version < 20; version++ {
+		n.write(version, rows)
+		n.Expire(time.Duration(version) * target)
+	}
+	folder.Inject(nil)
+	n.SaveAll()
+	if got := start(t, folder.Clone(), owner).version(t); got != 19 {
+		t.Fatalf("version %d came back after a clean stop", got)
+	}
+}
+
+func TestAHostKeepsTheFileOfItsLastStopUntilThatIsOutOfDate(t *testing.T) {
+	folder := disk.NewMemory()
+	n := start(t, folder, owner)
+	n.write(1, rows)
+	n.SaveAll()
+	folder = folder.Clone()
+	n = start(t, folder, owner)
+	afterACrash := func() row.Version { return start(t, folder.Clone(), owner).version(t) }
+
+	n.Expire(100 * target)
+	if afterACrash() != 1 {
+		t.Fatal("the file went though no row had changed")
+	}
+	n.write(2, 1)
+	n.Expire(target)
+	if afterACrash() != 1 {
+		t.Fatal("the file went soon after one row had changed")
+	}
+	n.Expire(targetsBetween * target)
+	if afterACrash() != 0 {
+		t.Fatal("the file is still there, and so is the row's old value")
+	}
+}

@@ -47,3 +47,8 @@ func (s *schedule) urgency(now, target time.Duration, changed, held int64, ready
 }
 
 func (s *schedule) attempted(now time.Duration) { s.last, s.filled = now, false }
+
+// outdated reports whether a file that will not be rewritten should be removed.
+func (s *schedule) outdated(now, target time.Duration, changed, held int64) bool {
+	return changed > 0 && (changed >= held || now-s.last >= targetsBetween*target)
+}

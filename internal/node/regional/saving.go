@@ -1,0 +1,80 @@
+package regional
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// Saving says when a node writes its rows to disk.
+type Saving uint8
+
+const (
+	// SaveAlways suits a relay: what its disk lacks after a loss of power must cross the link again.
+	SaveAlways Saving = iota
+	// SaveAtStop suits a plain host, which its relays can fill after a crash.
+	SaveAtStop
+)
+
+// A stopping node waits for its disk for stopGrace, and for as long as its rows take at slowestSave.
+const (
+	stopGrace   = 30 * time.Second
+	slowestSave = 200e6 // bytes a second
+)
+
+func (n *Node) load(ctx context.Context) {
+	start := clock.Now()
+	var loads errgroup.Group
+	loads.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range n.options.Holds {
+		loads.Go(func() error {
+			if ctx.Err() == nil {
+				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
+			}
+			return ctx.Err()
+		})
+	}
+	if loads.Wait() == nil {
+		n.loaded.Store(true)
+		n.log.Info("loaded the disk", "partitions", len(n.options.Holds), "took", clock.Now()-start)
+	}
+}
+
+func (n *Node) keepSaved(ctx context.Context) {
+	if n.options.Saving == SaveAtStop {
+		for now := range clock.Ticks(ctx, pollEvery) {
+			n.Cache.Expire(now)
+		}
+		return
+	}
+	for ctx.Err() == nil {
+		if !n.Cache.SaveNext(clock.Now()) {
+			clock.Sleep(ctx, pollEvery)
+		}
+	}
+}
+
+// saveAtStop saves what has changed, once the saving that was under way has ended.
+// It leaves a disk that is too slow, or hangs, to the end of the process.
+func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
+	patience := stopGrace
+	for _, p := range n.options.Holds {
+		_, held := n.Replica.Copy(p).Unsaved()
+		patience += time.Duration(float64(held) / slowestSave * float64(time.Second))
+	}
+	saved := make(chan struct{})
+	go func() {
+		<-saverEnded
+		n.Cache.SaveAll()
+		close(saved)
+	}()
+	select {
+	case <-saved:
+	case <-time.After(patience):
+		n.log.Error("stopping before all rows are saved; the next start will fetch the rest: check the disk", "waited", patience)
+	}
+}
