@@ -1,0 +1,121 @@
+package health
+
+import "fmt"
+
+// Cause is the way in which a relay is sick.
+type Cause uint8
+
+// The causes. Their numbers are sent between nodes.
+const (
+	// Well is no cause.
+	Well Cause = iota
+	// SlowToReceive: rows do not get from a sender to the relay.
+	SlowToReceive
+	// CutFromRegion: rows do not get from the relay to its sibling and its hosts.
+	CutFromRegion
+	// SlowToSend: rows do not get from the relay to other regions.
+	SlowToSend
+	// Paused: the relay's process keeps being stopped.
+	Paused
+)
+
+// Evidence is why a relay was found sick.
+type Evidence struct {
+	Cause Cause
+	// Witness is the sibling that was doing well at the same time.
+	Witness string
+	// Share and WitnessShare are for SlowToReceive; see [Reading.Share].
+	Share, WitnessShare float64
+	// Hosts is for CutFromRegion: how many hosts the witness reached, and the relay did not.
+	Hosts int
+}
+
+// String describes the evidence to an operator.
+func (e Evidence) String() string {
+	switch {
+	case e.Cause == SlowToReceive:
+		return fmt.Sprintf("it took in %.0f%% of the bytes due to it while %s took in %.0f%%, as happens with loss, a wrong MTU, or a slow card or CPU",
+			100*e.Share, e.Witness, 100*min(e.WitnessShare, 1))
+	case e.Cause == CutFromRegion && e.Hosts > 0:
+		return fmt.Sprintf("inside its region, its rows do not get to %d of the hosts that %s reaches", e.Hosts, e.Witness)
+	case e.Cause == CutFromRegion:
+		return fmt.Sprintf("it cannot exchange rows with %s, and the fault may lie anywhere between the two", e.Witness)
+	case e.Cause == SlowToSend:
+		return fmt.Sprintf("unlike %s, it cannot send to any other region as fast as the budgets allow", e.Witness)
+	case e.Cause == Paused:
+		return fmt.Sprintf("unlike %s, its process keeps being paused", e.Witness)
+	}
+	return "it is well"
+}
+
+const (
+	// A connection fails if it carries less than this share of what the budget allows.
+	failingShare = 0.7
+	// Once rows are late, a smaller shortfall is too much: a full link has little to spare.
+	failingShareIfLate = 0.85
+	// A witness carries at least this share. Headers and some loss take the rest.
+	goodShare = 0.9
+	// A witness may also do well by crowding its sibling out of a slow link. So the two together must
+	// carry filledShare, unless the sibling gets less than starvedShare, which is more unfair than TCP is.
+	filledShare  = 0.75
+	starvedShare = 0.25
+)
+
+// failing reports whether too little gets through a connection between sites.
+func (p *Peer) failing() bool {
+	if p.Late {
+		return p.Reading.Share() < failingShareIfLate
+	}
+	return p.Reading.Share() < failingShare
+}
+
+// carrying reports whether a connection between sites is shown to be sound, which takes a full load.
+func (p *Peer) carrying() bool { return p.Reading.Backlogged && p.Reading.Share() >= goodShare }
+
+// linkIsSound reports whether what two relays take in shows that the link to their site is not the bottleneck.
+func linkIsSound(suspect, witness Reading) bool {
+	if suspect.Share() < starvedShare {
+		return true
+	}
+	return suspect.Sent+witness.Sent >= filledShare*(suspect.Allowed+witness.Allowed)
+}
+
+// regionEvidence compares two siblings by their complaints about each other, and reports whether they show the suspect to be sick.
+//
+// While rows flow between the two, a host that cannot get them from one gets them from the other, and
+// nothing needs to move. So what hosts say counts only once a relay complains too: a lying host can do nothing alone.
+func regionEvidence(suspect, witness *Peer) (evidence Evidence, found bool) {
+	against, inReturn := witness.Report.About(suspect.Name), suspect.Report.About(witness.Name)
+	evidence = Evidence{Cause: CutFromRegion, Witness: witness.Name, Hosts: against.Hosts}
+	switch {
+	case !against.Own && !inReturn.Own:
+		return evidence, false
+	case against.Hosts > inReturn.Hosts:
+		// A witness that is not ready would leave all its hosts waiting while it caught up, for the sake of a few.
+		return evidence, witness.Report.Ready || against.MostHosts
+	case against.Hosts < inReturn.Hosts || !against.Unreachable || !inReturn.Unreachable:
+		return evidence, false
+	}
+	// The two cannot talk, and the hosts take no side. If each kept its partitions, both would go stale on the
+	// other's. All senders must pick the same one, without talking to each other, so the name decides.
+	evidence.Hosts = 0
+	return evidence, witness.Report.Ready && (!suspect.Report.Ready || witness.Name < suspect.Name)
+}
+
+// SendsSlowly reports whether a relay's own connections to other regions show that it is at fault:
+// they go to at least two sites, and all that are under load are failing. One slow link, or one sick receiver, is not enough.
+func SendsSlowly(remoteRelays []Peer) bool {
+	firstSite, twoSites := "", false
+	for _, peer := range remoteRelays {
+		switch {
+		case peer.Report == nil || peer.Reading.Silent:
+		case peer.failing() && firstSite == "":
+			firstSite = peer.Site
+		case peer.failing():
+			twoSites = twoSites || peer.Site != firstSite
+		case peer.Reading.Backlogged:
+			return false
+		}
+	}
+	return twoSites
+}

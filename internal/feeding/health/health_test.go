@@ -1,0 +1,275 @@
+package health
+
+import (
+	"log/slog"
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	target = time.Minute
+	tick   = 50 * time.Millisecond
+)
+
+var (
+	idle    = Reading{}
+	full    = Reading{Backlogged: true, Sent: 99, Allowed: 100}
+	trickle = Reading{Backlogged: true, Sent: 10, Allowed: 100}
+	stalled = Reading{Stalled: true}
+)
+
+// court runs a judge over two sibling relays, a and b.
+type court struct {
+	t     *testing.T
+	now   time.Duration
+	judge *Judge
+	a, b  Peer
+	// changes counts how often the verdicts changed.
+	changes int
+}
+
+func newCourt(t *testing.T) *court {
+	return &court{
+		t: t, judge: NewJudge(target, slog.New(slog.DiscardHandler)),
+		a: Peer{Name: "a", Site: "east", Reading: full, Report: &Report{Siblings: []string{"b"}, Ready: true}},
+		b: Peer{Name: "b", Site: "east", Reading: full, Report: &Report{Siblings: []string{"a"}, Ready: true}},
+	}
+}
+
+func (c *court) sick() (names []string) {
+	for _, verdict := range c.judge.Verdicts() {
+		names = append(names, verdict.Relay)
+	}
+	return names
+}
+
+func (c *court) run(length time.Duration, eachTick ...func()) {
+	for end := c.now + length; c.now < end; c.now += tick {
+		for _, do := range eachTick {
+			do()
+		}
+		before := c.sick()
+		c.judge.Step(c.now, []Peer{c.a, c.b})
+		if !slices.Equal(before, c.sick()) {
+			c.changes++
+		}
+	}
+}
+
+func (c *court) expect(changes int, sick ...string) {
+	c.t.Helper()
+	if !slices.Equal(c.sick(), sick) || c.changes != changes {
+		c.t.Fatalf("at %v: %v after %d changes, want %v after %d", c.now, c.judge.Verdicts(), c.changes, sick, changes)
+	}
+}
+
+// loaded has a relay read one way while it has rows or padding to take, and be idle otherwise.
+func (c *court) loaded(relay *Peer, hasJob func() bool, reading Reading) func() {
+	return func() {
+		relay.Reading = idle
+		if hasJob() || c.judge.Probes(c.now, relay.Name) {
+			relay.Reading = reading
+		}
+	}
+}
+
+func (c *court) unlessSick(name string) func() bool {
+	return func() bool { return !slices.Contains(c.sick(), name) }
+}
+
+func never() bool { return false }
+
+func TestASickRelayLosesItsWorkOnceAndGetsItBackOnce(t *testing.T) {
+	for _, reading := range []Reading{trickle, stalled} {
+		c := newCourt(t)
+		c.run(target)
+		c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), reading))
+		c.expect(1, "a")
+		c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), reading))
+		c.expect(1, "a")
+		c.run(target, c.loaded(&c.a, c.unlessSick("a"), full))
+		c.expect(2)
+	}
+}
+
+func TestASlowLinkIsNoSickness(t *testing.T) {
+	c := newCourt(t)
+	c.run(target)
+	c.a.Reading, c.b.Reading = trickle, trickle
+	c.run(target)
+	// Nor is it when one relay crowds the other out.
+	c.a.Reading.Sent, c.b.Reading.Sent = 30, 95
+	c.run(target)
+	// Nor when one is idle, and so looks well.
+	c.run(10*target, c.loaded(&c.b, never, trickle))
+	c.expect(0)
+}
+
+func TestAnIdleSiblingIsProbed(t *testing.T) {
+	c := newCourt(t)
+	c.a.Reading = stalled
+	c.run(4*time.Second, c.loaded(&c.b, never, full))
+	c.expect(1, "a")
+}
+
+func TestASmallShortfallCountsOnceRowsAreLate(t *testing.T) {
+	c := newCourt(t)
+	c.a.Reading.Sent = 80
+	c.run(target)
+	c.expect(0)
+	c.a.Late = true
+	c.run(3 * time.Second)
+	c.expect(1, "a")
+}
+
+func TestADeadRelayIsNotSick(t *testing.T) {
+	c := newCourt(t)
+	c.a.Reading = Reading{Silent: true, Stalled: true}
+	c.b.Report.Complaints = []Complaint{{Relay: "a", Own: true, Unreachable: true, Hosts: 19, MostHosts: true}}
+	c.run(target)
+	c.expect(0)
+}
+
+func TestWhenTheOtherRelayFallsSickTheFirstIsAcquitted(t *testing.T) {
+	c := newCourt(t)
+	c.run(8*time.Second, c.loaded(&c.a, c.unlessSick("a"), stalled))
+	c.expect(1, "a")
+	c.b.Reading = stalled
+	c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), full))
+	c.expect(2, "b")
+}
+
+func (c *court) cutApart(hostsWithoutA, hostsWithoutB int) {
+	c.b.Report.Complaints = []Complaint{{Relay: "a", Own: true, Unreachable: true, Hosts: hostsWithoutA, MostHosts: hostsWithoutA > 9}}
+	c.a.Report.Complaints = []Complaint{{Relay: "b", Own: true, Unreachable: true, Hosts: hostsWithoutB, MostHosts: hostsWithoutB > 9}}
+}
+
+func TestHostsDecideBetweenRelaysThatCannotTalk(t *testing.T) {
+	for _, each := range []struct {
+		withoutA, withoutB int
+		bIsReady           bool
+		sick               []string
+	}{
+		{19, 0, true, []string{"a"}},
+		{1, 0, true, []string{"a"}},
+		{2, 3, true, []string{"b"}},
+		{0, 0, true, []string{"b"}},
+		{1, 0, false, nil},
+		{19, 0, false, []string{"a"}},
+	} {
+		c := newCourt(t)
+		c.cutApart(each.withoutA, each.withoutB)
+		c.b.Report.Ready = each.bIsReady
+		c.run(10 * target)
+		c.expect(len(each.sick), each.sick...)
+		c.a.Report.Complaints, c.b.Report.Complaints = nil, nil
+		c.run(target)
+		c.expect(2 * len(each.sick))
+	}
+}
+
+func TestLyingHostsAloneMoveNothing(t *testing.T) {
+	c := newCourt(t)
+	c.b.Report.Complaints = []Complaint{{Relay: "a", Hosts: 8000, MostHosts: true}}
+	c.run(target)
+	c.expect(0)
+}
+
+func TestALyingHostCannotMakeRelaysTakeTurns(t *testing.T) {
+	c := newCourt(t)
+	for range 50 {
+		c.cutApart(1, 0)
+		c.run(5 * time.Second)
+		c.cutApart(0, 1)
+		c.run(5 * time.Second)
+	}
+	c.expect(1, "a")
+}
+
+func TestTrialsOfARelayThatFailsOnlyAtWorkGrowRare(t *testing.T) {
+	c := newCourt(t)
+	c.run(10*target, func() {
+		c.a.Report.Trouble = Well
+		if c.unlessSick("a")() {
+			c.a.Report.Trouble = SlowToSend
+		}
+	})
+	c.expect(9, "a") // after 0.6, 1.2, 2.4 and 4.8 targets
+}
+
+func TestRelaysThatAreAllPausedAreNotBlamed(t *testing.T) {
+	c := newCourt(t)
+	c.a.Report.Trouble, c.b.Report.Trouble = Paused, Paused
+	c.run(target)
+	c.expect(0)
+	c.b.Report.Trouble = Well
+	c.run(2 * time.Second)
+	c.expect(1, "a")
+}
+
+func TestMeter(t *testing.T) {
+	for _, each := range []struct{ rate, frame, part float64 }{{1e6, 6000, 1}, {1e6, 6000, 0.4}, {1e6, 6000, 0}, {4000, 5000, 1}} {
+		meter, credit := NewMeter(0), 0.0
+		meter.Sent(1, each.rate)
+		for now := time.Duration(0); now < 20*time.Second; now += tick {
+			for credit += each.part * each.rate * tick.Seconds(); credit > 0; credit -= each.frame {
+				meter.Sent(int(each.frame), each.rate)
+			}
+			meter.Echoed(now)
+			meter.Waited(now)
+			share := meter.Read(now).Share()
+			if now > 3*time.Second && (share < each.part-0.05 || each.part < 1 && share > each.part+0.05) {
+				t.Fatalf("%+v: the share is %.2f at %v", each, share, now)
+			}
+		}
+	}
+}
+
+func TestBytesThatAreNotTakenInDoNotCount(t *testing.T) {
+	meter := NewMeter(0)
+	meter.Sent(1e6, math.Inf(1))
+	meter.Heard(3 * time.Second)
+	if reading := meter.Read(3 * time.Second); reading.Share() != 0 || reading.Silent {
+		t.Fatalf("%+v", reading)
+	}
+}
+
+func TestOneLongPauseIsNoSickness(t *testing.T) {
+	var once, often Pauses
+	for now := time.Duration(0); now < target; now += tick {
+		if now < time.Second || now == target-tick {
+			once.Ran(now)
+		}
+		if now%time.Second < 400*time.Millisecond {
+			often.Ran(now)
+		}
+	}
+	if once.Share() > 0.2 || often.Share() < 0.55 {
+		t.Fatalf("one pause counts for %.2f, and one in each second for %.2f", once.Share(), often.Share())
+	}
+}
+
+func TestAConnectionThatKeepsBreakingIsAComplaint(t *testing.T) {
+	view := NewNeighbourhood(target)
+	for now := time.Duration(0); now < target; now += tick {
+		young := now%(4*time.Second) < longestDelay
+		view.Observe(now, []string{"a"}, []Peer{{Name: "a", Report: &Report{}, Reading: Reading{New: young, Stalled: !young}}})
+		if now > 4*time.Second && !view.Fails("a") {
+			t.Fatalf("no complaint at %v", now)
+		}
+	}
+	lacks := func(relays ...string) Peer {
+		host := Peer{Report: &Report{}}
+		for _, relay := range relays {
+			host.Report.Complaints = append(host.Report.Complaints, Complaint{Relay: relay, Own: true})
+		}
+		return host
+	}
+	// A host that is failed by both relays says nothing about either.
+	got := view.Complaints("b", []Peer{lacks("a"), lacks("a", "b"), lacks(), lacks()})
+	if want := []Complaint{{Relay: "a", Own: true, Unreachable: true, Hosts: 1}}; !slices.Equal(got, want) {
+		t.Fatalf("got %+v", got)
+	}
+}

@@ -1,0 +1,334 @@
+package health
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+)
+
+// State is where a relay stands with a sender.
+//
+//	Healthy ──► Sick ◄──► Recovering ──► Probing ──► OnTrial ──► Healthy
+//	             ▲                          │           │
+//	             └──────────────────────────┴───────────┘
+type State uint8
+
+// The states. In Sick, Recovering and Probing the verdict is in force, and the relay is the last choice for every job.
+const (
+	// Healthy is the first state.
+	Healthy State = iota
+	// Sick: its symptoms last.
+	Sick
+	// Recovering: it has no symptoms, though perhaps only because it has no work. It waits for its back-off to end.
+	Recovering
+	// Probing: it is sent padding at the rate that its rows would come. So a relay that is still
+	// sick is found out without any job having moved, and without any row having waited.
+	Probing
+	// OnTrial: it has its jobs again. If it falls sick now, the next back-off is longer.
+	OnTrial
+)
+
+func (s State) String() string {
+	return [...]string{"healthy", "sick", "recovering", "probing", "on trial"}[s]
+}
+
+func (s State) verdictInForce() bool { return s == Sick || s == Recovering || s == Probing }
+
+// Judge is a sender's view of the relays of other sites. It is not safe for concurrent use.
+type Judge struct {
+	target, patience time.Duration
+	log              *slog.Logger
+	relays           map[string]*record
+}
+
+// record is what a judge knows of one relay. It outlives the relay's connections.
+type record struct {
+	name, site  string
+	incarnation uint64
+	// connection is nil while there is none. Then lastSeen says since when.
+	connection *Peer
+	lastSeen   time.Duration
+
+	state    State
+	evidence Evidence
+	// until is the end of the back-off, of the probe or of the trial.
+	until                        time.Duration
+	betweenTrials, betweenProbes Backoff
+
+	// failing and carrying follow the connection, and accused follows the reports.
+	failing, carrying, accused Symptom
+
+	// A relay that has no load is probed when a sibling fails, to see whether it would do better.
+	comparedWith             string
+	comparisonEnd            time.Duration
+	nextComparison           time.Duration
+	betweenFailedComparisons Backoff
+}
+
+// NewJudge returns a judge that takes every relay to be healthy.
+func NewJudge(target time.Duration, log *slog.Logger) *Judge {
+	return &Judge{target: target, patience: Patience(target), log: log, relays: map[string]*record{}}
+}
+
+// firstBackoff is 2 minutes at the default target.
+func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.patience) }
+
+// probeLength leaves time for a meter to settle, and for its reading to last.
+func (j *Judge) probeLength() time.Duration { return 2*window + j.patience }
+
+// Step takes the node's connections to the relays of other sites, and moves each relay to its next state. Call it several times a second.
+func (j *Judge) Step(now time.Duration, connections []Peer) {
+	for _, connection := range connections {
+		if j.relays[connection.Name] == nil {
+			j.relays[connection.Name] = j.newRecord(connection)
+		}
+	}
+	records := j.inOrder()
+	for _, r := range records {
+		j.observe(now, r, find(connections, r.name))
+	}
+	for _, r := range records {
+		if r.connection != nil {
+			j.step(now, r)
+		} else if now-r.lastSeen > j.firstBackoff() {
+			delete(j.relays, r.name) // it is dead or removed, and no longer sick
+		}
+	}
+}
+
+func (j *Judge) newRecord(connection Peer) *record {
+	first := j.firstBackoff()
+	return &record{
+		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
+		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window),
+		betweenTrials:            Backoff{First: first, Longest: 16 * first},
+		betweenProbes:            Backoff{First: first, Longest: 2 * first},
+		betweenFailedComparisons: Backoff{First: first, Longest: 2 * first},
+	}
+}
+
+func (j *Judge) inOrder() []*record {
+	records := make([]*record, 0, len(j.relays))
+	for _, name := range slices.Sorted(maps.Keys(j.relays)) {
+		records = append(records, j.relays[name])
+	}
+	return records
+}
+
+func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
+	if connection != nil && connection.Report == nil {
+		connection = nil
+	}
+	r.connection = connection
+	if connection != nil {
+		r.lastSeen = now
+	}
+	if connection != nil && connection.Incarnation != r.incarnation {
+		// A restart is an operator's usual remedy, so it ends the back-off.
+		r.incarnation = connection.Incarnation
+		r.until = min(r.until, now)
+	}
+	switch {
+	case connection == nil || connection.Reading.Silent: // a dead relay is not a sick one
+		r.failing.Observe(now, Unclear)
+	case connection.failing():
+		r.failing.Observe(now, Present)
+	case connection.Reading.New:
+		r.failing.Observe(now, Unclear)
+	default:
+		r.failing.Observe(now, Absent)
+	}
+	if connection != nil && connection.carrying() {
+		r.carrying.Observe(now, Present)
+	} else {
+		r.carrying.Observe(now, -Present)
+	}
+}
+
+// siblings returns the connected relays that could take over from one.
+func (j *Judge) siblings(r *record) (siblings []*record) {
+	for _, name := range r.connection.Report.Siblings {
+		other := j.relays[name]
+		if other != nil && other != r && other.site == r.site && other.connection != nil && !other.connection.Reading.Silent {
+			siblings = append(siblings, other)
+		}
+	}
+	return siblings
+}
+
+func (j *Judge) step(now time.Duration, r *record) {
+	evidence, found := j.accusation(now, r)
+	r.accused.Observe(now, severityOf(found))
+	if !found || !r.accused.Lasts() {
+		evidence, found = j.shortfall(r)
+	}
+	j.compareWithIdleSiblings(now, r)
+
+	switch r.state {
+	case Healthy, OnTrial:
+		if found {
+			j.condemn(now, r, evidence)
+		} else if r.state == OnTrial && now >= r.until {
+			j.move(r, Healthy)
+		}
+	case Sick:
+		if !j.hasSymptoms(r) {
+			j.move(r, Recovering)
+		}
+	case Recovering:
+		j.stepRecovering(now, r)
+	case Probing:
+		j.stepProbing(now, r)
+	}
+	if found && r.state.verdictInForce() && evidence.Cause != r.evidence.Cause {
+		r.evidence = evidence
+	}
+}
+
+func (j *Judge) stepRecovering(now time.Duration, r *record) {
+	switch {
+	case j.hasSymptoms(r):
+		j.move(r, Sick)
+	case now < r.until:
+	case r.evidence.Cause == SlowToReceive:
+		r.until = now + j.probeLength()
+		j.move(r, Probing)
+	default:
+		j.beginTrial(now, r)
+	}
+}
+
+func (j *Judge) stepProbing(now time.Duration, r *record) {
+	switch {
+	case j.hasSymptoms(r) || r.failing.Level() > 0.5 || now >= r.until && !r.carrying.Lasts():
+		r.until = now + r.betweenProbes.Next()
+		j.move(r, Sick)
+	case now >= r.until:
+		j.beginTrial(now, r)
+	}
+}
+
+// condemn puts a verdict in force. The witness is acquitted, so that a partition always has a relay without one.
+func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
+	if relapse := r.state == OnTrial && r.evidence.Cause == evidence.Cause; !relapse {
+		r.betweenTrials.Reset()
+	}
+	wait := r.betweenTrials.Next()
+	if evidence.Cause == CutFromRegion || evidence.Cause == SlowToSend {
+		wait *= 3 // these may show only under load, and no probe can look for them
+	}
+	r.evidence, r.until = evidence, now+wait
+	r.betweenProbes.Reset()
+	j.move(r, Sick)
+	if witness := j.relays[evidence.Witness]; witness.state.verdictInForce() {
+		j.beginTrial(now, witness)
+	}
+}
+
+func (j *Judge) beginTrial(now time.Duration, r *record) {
+	r.until = now + 5*j.firstBackoff()
+	j.move(r, OnTrial)
+}
+
+func (j *Judge) move(r *record, to State) {
+	switch {
+	case to == Sick && !r.state.verdictInForce():
+		j.log.Warn("a relay is sick", "relay", r.name, "evidence", r.evidence.String())
+	case to == OnTrial:
+		j.log.Info("a relay that was sick gets its work back", "relay", r.name)
+	}
+	r.state = to
+}
+
+// accusation returns what the relays' reports hold against one.
+func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
+	if r.connection.Reading.Silent {
+		return Evidence{}, false
+	}
+	for _, witness := range j.siblings(r) {
+		if evidence, found := regionEvidence(r.connection, witness.connection); found && witness.mayAccuse(now, r) {
+			return evidence, true
+		}
+		trouble := r.connection.Report.Trouble
+		if trouble != Well && witness.connection.Report.Trouble == Well && witness.state != Sick {
+			return Evidence{Cause: trouble, Witness: witness.name}, true
+		}
+	}
+	return Evidence{}, false
+}
+
+// mayAccuse keeps two relays that cannot talk from taking turns. The one that lost has been stale ever since, so
+// it gets the work back only if most hosts need that, and only after a back-off, in case they lie.
+func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
+	return r.state != Sick || now >= r.until && r.connection.Report.About(suspect.name).MostHosts
+}
+
+// shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
+func (j *Judge) shortfall(r *record) (Evidence, bool) {
+	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent {
+		return Evidence{}, false
+	}
+	for _, witness := range j.siblings(r) {
+		own, other := r.connection.Reading, witness.connection.Reading
+		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && linkIsSound(own, other) {
+			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
+		}
+	}
+	return Evidence{}, false
+}
+
+// hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
+// exchange rows with a sibling that has taken over is stale, whatever the hosts say by now.
+func (j *Judge) hasSymptoms(r *record) bool {
+	if r.failing.Lasts() || r.accused.Lasts() {
+		return true
+	}
+	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {
+		return sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
+	})
+}
+
+// compareWithIdleSiblings has padding sent to the siblings of a failing relay, if they have no load that could show them to do better.
+// Without it, a slow link would look sound from every relay that is idle, and the work would go back and forth.
+func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
+	suspected := r.failing.Level() > 0.25 && !r.state.verdictInForce()
+	for _, other := range j.siblings(r) {
+		switch comparing := other.comparedWith == r.name; {
+		case comparing && !suspected:
+			other.comparedWith = ""
+			other.betweenFailedComparisons.Reset()
+		case comparing && (now >= other.comparisonEnd || other.failing.Level() > 0.5):
+			other.comparedWith = ""
+			other.nextComparison = now + other.betweenFailedComparisons.Next()
+		case !comparing && suspected && other.state != Sick && !other.connection.Reading.Backlogged && now >= max(other.nextComparison, other.comparisonEnd):
+			other.comparedWith, other.comparisonEnd = r.name, now+j.probeLength()
+		}
+	}
+}
+
+// Probes reports whether a relay should be sent padding, whenever it has no rows to take.
+func (j *Judge) Probes(now time.Duration, relay string) bool {
+	r := j.relays[relay]
+	return r != nil && (r.state == Probing || r.comparedWith != "" && now < r.comparisonEnd)
+}
+
+// Verdict says that a relay is sick.
+type Verdict struct {
+	Relay    string
+	State    State
+	Evidence Evidence
+}
+
+func (v Verdict) String() string { return fmt.Sprintf("%s (%v) %v", v.Relay, v.State, v.Evidence) }
+
+// Verdicts lists those in force, in order of name.
+func (j *Judge) Verdicts() (verdicts []Verdict) {
+	for _, r := range j.inOrder() {
+		if r.state.verdictInForce() {
+			verdicts = append(verdicts, Verdict{Relay: r.name, State: r.state, Evidence: r.evidence})
+		}
+	}
+	return verdicts
+}

@@ -1,0 +1,115 @@
+package health
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// window is about how far back a meter's rates look, and how long rows must wait without a break to be a backlog.
+	window = time.Second
+	// longestDelay allows for the wait for a ping and for its echo, half a second each, and a long round trip.
+	// It is half of the silence at which a connection breaks, so that one which keeps breaking is seen to be stalled first.
+	longestDelay = 2 * time.Second
+)
+
+// Meter measures what gets through one connection.
+//
+// It compares the bytes sent with the bytes that the budget allowed while rows were waiting. On a link
+// that is merely full the two are equal, however long the backlog. Bytes that the kernel accepts
+// have not arrived yet, so the meter also notes which ping the remote has last echoed. A ping waits
+// behind the rows, in the network and in the remote, so its echo shows that those were taken in.
+type Meter struct {
+	opened time.Duration
+	// confirmed: the remote has taken in all that was sent up to this time.
+	confirmed time.Duration
+	heard     time.Duration
+
+	// Rows have been waiting without a break from waitingSince until ticked.
+	waitingSince, ticked time.Duration
+	// sent and allowed are sums of bytes since waitingSince, whose terms fade over a window.
+	sent, allowed float64
+	lastFrame     float64
+	// rate is the bytes a second that the budget last allowed, or +Inf inside a site.
+	rate float64
+}
+
+// NewMeter returns the meter of a connection that has just opened.
+func NewMeter(now time.Duration) Meter {
+	return Meter{opened: now, confirmed: now, heard: now, waitingSince: now, ticked: now}
+}
+
+// Sent counts a frame, which was made when the budget allowed the connection so many bytes a second.
+func (m *Meter) Sent(bytes int, rate float64) {
+	m.sent += float64(bytes)
+	m.lastFrame, m.rate = float64(bytes), rate
+}
+
+// Drained says that no rows are waiting for the connection.
+func (m *Meter) Drained(now time.Duration) {
+	m.waitingSince, m.ticked = now, now
+	m.sent, m.allowed = 0, 0
+}
+
+// Waited says that rows are waiting. Call it, or Drained, many times a second.
+func (m *Meter) Waited(now time.Duration) {
+	elapsed := max(now-m.ticked, 0)
+	kept := math.Exp(-float64(elapsed) / float64(window))
+	m.ticked = now
+	m.sent *= kept
+	m.allowed *= kept
+	if !math.IsInf(m.rate, 1) {
+		m.allowed += m.rate * (1 - kept) * window.Seconds()
+	}
+}
+
+// Heard says that a frame has come.
+func (m *Meter) Heard(now time.Duration) { m.heard = now }
+
+// Echoed says that the remote has echoed a ping that was sent at some time.
+func (m *Meter) Echoed(pingSent time.Duration) { m.confirmed = max(m.confirmed, pingSent) }
+
+// Read returns the connection's state.
+func (m *Meter) Read(now time.Duration) Reading {
+	reading := Reading{
+		New:        now-m.opened < longestDelay,
+		Silent:     now-m.heard > longestDelay,
+		Stalled:    now-m.confirmed > longestDelay,
+		Backlogged: m.ticked-m.waitingSince >= window,
+	}
+	if reading.Backlogged {
+		reading.Sent, reading.Allowed = m.sent, m.allowed
+		// On a thin link a single frame takes much of a window. Not having sent the next one yet is no shortfall.
+		if m.sent < m.allowed && m.lastFrame > m.allowed/10 {
+			reading.Sent = min(m.sent+m.lastFrame/2, m.allowed)
+		}
+	}
+	return reading
+}
+
+// Reading is the state of a connection.
+type Reading struct {
+	// New: the connection is too young to have been seen stalled.
+	New bool
+	// Silent: nothing has come for a while. The remote may be dead.
+	Silent bool
+	// Stalled: what was sent a while ago has not been taken in.
+	Stalled bool
+	// Backlogged: rows have been waiting for a while, without a break.
+	Backlogged bool
+	// Sent and Allowed are the bytes of about the last second. They are zero unless the
+	// connection is backlogged, and Allowed is zero inside a site.
+	Sent, Allowed float64
+}
+
+// Share returns how much of what the budget allowed got through. It is 1 if no more was needed,
+// and may be above 1, since a connection is given what the others on its link leave unused.
+func (r Reading) Share() float64 {
+	switch {
+	case r.Stalled:
+		return 0
+	case r.Allowed == 0:
+		return 1
+	}
+	return r.Sent / r.Allowed
+}

@@ -1,0 +1,86 @@
+package health
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Neighbourhood is a relay's or host's view of its region's relays: which of them fail to get rows to it.
+//
+// It blames nobody, since either end of a connection may be at fault. The [Judge] settles
+// that, by comparing the complaints of two relays.
+type Neighbourhood struct {
+	patience time.Duration
+	relays   map[string]*neighbour
+}
+
+// neighbour outlives its connections, because one that loses its large packets breaks every few seconds.
+type neighbour struct {
+	unreachable, slow Symptom
+}
+
+// NewNeighbourhood returns a view with no complaints.
+func NewNeighbourhood(target time.Duration) *Neighbourhood {
+	return &Neighbourhood{patience: Patience(target), relays: map[string]*neighbour{}}
+}
+
+// Observe takes the names of the relays that hold the node's partitions, apart from
+// the node itself, and the connections that it has to its region's relays.
+func (n *Neighbourhood) Observe(now time.Duration, names []string, connections []Peer) {
+	maps.DeleteFunc(n.relays, func(name string, _ *neighbour) bool { return !slices.Contains(names, name) })
+	for _, name := range names {
+		relay := n.relays[name]
+		if relay == nil {
+			// A stall has taken a while to show, so it needs less patience.
+			relay = &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience)}
+			n.relays[name] = relay
+		}
+		relay.observe(now, find(connections, name))
+	}
+}
+
+func (r *neighbour) observe(now time.Duration, connection *Peer) {
+	switch {
+	case connection == nil:
+		r.unreachable.Observe(now, Present)
+	case connection.Reading.New:
+		r.unreachable.Observe(now, Unclear)
+	case connection.Report == nil:
+		r.unreachable.Observe(now, severityOf(connection.Reading.Silent))
+	default:
+		r.unreachable.Observe(now, severityOf(connection.Reading.Stalled))
+	}
+	r.slow.Observe(now, severityOf(connection != nil && connection.FallingBehind))
+}
+
+// Fails reports whether a relay fails to get rows to this node.
+func (n *Neighbourhood) Fails(name string) bool {
+	relay := n.relays[name]
+	return relay != nil && (relay.unreachable.Lasts() || relay.slow.Lasts())
+}
+
+// Complaints returns the node's complaints, in order of name. A relay passes its own name and its
+// connections to hosts, and so speaks for the hosts that it does reach.
+func (n *Neighbourhood) Complaints(self string, hosts []Peer) []Complaint {
+	var reached []*Report
+	for _, host := range hosts {
+		if host.Report != nil && !host.Reading.Stalled && !host.Report.About(self).Own {
+			reached = append(reached, host.Report)
+		}
+	}
+	var complaints []Complaint
+	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
+		complaint := Complaint{Relay: name, Own: n.Fails(name), Unreachable: n.relays[name].unreachable.Lasts()}
+		for _, report := range reached {
+			if report.About(name).Own {
+				complaint.Hosts++
+			}
+		}
+		complaint.MostHosts = complaint.Hosts > 0 && 2*complaint.Hosts >= len(reached)
+		if complaint.Own || complaint.Hosts > 0 {
+			complaints = append(complaints, complaint)
+		}
+	}
+	return complaints
+}

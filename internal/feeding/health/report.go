@@ -1,0 +1,104 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Report is what a node tells its peers about the health of relays. It is sent only when it changes,
+// and does not change while all is well, so it costs the links nothing. It is not modified once shared.
+type Report struct {
+	// Siblings names, on a relay, the other relays that hold some of its partitions.
+	Siblings []string
+	// Complaints has an entry for each relay of the node's region with which something is wrong.
+	Complaints []Complaint
+	// Ready says that a relay could answer lookups. It is set only beside a complaint.
+	Ready bool
+	// Trouble is what a relay has found wrong with itself.
+	Trouble Cause
+	// Verdicts names the relays of other sites that the node, as a sender, has found sick.
+	Verdicts []string
+	// Hearsay names the relays of the node's own region that its senders have found sick.
+	Hearsay []string
+}
+
+// Complaint says who gets no rows, or too few, from a relay of the same region.
+type Complaint struct {
+	Relay string
+	// Own: the complaining node itself does not.
+	Own bool
+	// Unreachable: that is because the two cannot talk, rather than because rows are slow.
+	Unreachable bool
+	// Hosts counts the hosts that do not, but do get rows from the complaining relay.
+	Hosts int
+	// MostHosts: those are at least half of the hosts that the complaining relay reaches.
+	MostHosts bool
+}
+
+// About returns the complaint about a relay, which is the zero value if there is none.
+func (r *Report) About(relay string) Complaint {
+	for _, complaint := range r.Complaints {
+		if complaint.Relay == relay {
+			return complaint
+		}
+	}
+	return Complaint{}
+}
+
+// Equal reports whether two reports say the same.
+func (r *Report) Equal(other *Report) bool {
+	return r.Ready == other.Ready && r.Trouble == other.Trouble &&
+		slices.Equal(r.Siblings, other.Siblings) && slices.Equal(r.Complaints, other.Complaints) &&
+		slices.Equal(r.Verdicts, other.Verdicts) && slices.Equal(r.Hearsay, other.Hearsay)
+}
+
+// Message returns the report as it is sent.
+func (r *Report) Message() *wire.Health {
+	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
+	for _, c := range r.Complaints {
+		message.Complaints = append(message.Complaints, &wire.Complaint{
+			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts,
+		})
+	}
+	return message
+}
+
+// ReportFrom is the inverse of Message.
+func ReportFrom(message *wire.Health) *Report {
+	report := &Report{Siblings: message.Siblings, Ready: message.Ready, Verdicts: message.Verdicts, Hearsay: message.Hearsay}
+	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
+		report.Trouble = cause
+	}
+	for _, c := range message.Complaints {
+		report.Complaints = append(report.Complaints, Complaint{
+			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: int(c.Hosts), MostHosts: c.MostHosts,
+		})
+	}
+	return report
+}
+
+// Peer is one connection, as this package sees it.
+type Peer struct {
+	Name, Site  string
+	Incarnation uint64
+	Reading     Reading
+	// Report is the last that the peer sent. It is nil if the peer's release sends none. Such
+	// a peer does not echo every ping either, so its reading means nothing, and it is never blamed.
+	Report *Report
+	// Late: some rows that this node has for the peer have missed the staleness target.
+	Late bool
+	// FallingBehind: the peer has rows for this node that the connection does not carry as fast as they come.
+	// That excludes a first load or a catch-up, which are slow through nobody's fault.
+	FallingBehind bool
+}
+
+// find returns the newest connection to a node, or nil. Peers are listed newest first.
+func find(peers []Peer, name string) *Peer {
+	for i := range peers {
+		if peers[i].Name == name {
+			return &peers[i]
+		}
+	}
+	return nil
+}
