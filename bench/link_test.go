@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -70,14 +72,19 @@ type linkRig struct {
 	// certificates is the authority's folder.
 	certificates string
 	// By partition: its two ends, and how many writes it has had.
-	from, to [linkPartitions]*replica.Node
-	written  [linkPartitions]atomic.Int64
+	from    [linkPartitions]*exporter.Node
+	to      [linkPartitions]*importer.Node
+	written [linkPartitions]atomic.Int64
 }
 
 func (r *linkRig) start(ctx context.Context, origins, relays int) {
 	var remotes []link.Remote
 	for i := range origins {
-		node, _, self := r.add(ctx, replica.Identity{Name: fmt.Sprint("origin-", i), Site: outward.From, Role: replica.Origin}, origins)
+		node := exporter.New(exporter.Options{
+			Options: linkOptions(replica.Identity{Name: fmt.Sprint("origin-", i), Site: outward.From, Role: replica.Origin}),
+			Regions: []string{outward.To},
+		})
+		_, self := r.add(ctx, node.Node, outward.To, origins)
 		for p := i; p < linkPartitions; p += origins {
 			r.from[p] = node
 			node.Hold(clock.Now(), partition.ID(p)).SetLeading(true)
@@ -85,7 +92,12 @@ func (r *linkRig) start(ctx context.Context, origins, relays int) {
 		remotes = append(remotes, self)
 	}
 	for i := range relays {
-		node, exchange, _ := r.add(ctx, replica.Identity{Name: fmt.Sprint("relay-", i), Site: outward.To, Role: replica.Relay}, relays)
+		node := importer.New(importer.Options{
+			Options: linkOptions(replica.Identity{Name: fmt.Sprint("relay-", i), Site: outward.To, Role: replica.Relay}),
+			Relays:  func(partition.ID) []string { return []string{fmt.Sprint("relay-", i), "absent"} },
+			Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: outward.From} },
+		})
+		exchange, _ := r.add(ctx, node.Node.Node, outward.From, relays)
 		for p := range linkPartitions {
 			if p/origins%relays == i {
 				r.to[p] = node
@@ -96,29 +108,24 @@ func (r *linkRig) start(ctx context.Context, origins, relays int) {
 	}
 }
 
+func linkOptions(self replica.Identity) replica.Options {
+	return replica.Options{Self: self, Partitions: linkPartitions, Target: 10 * time.Minute, Delta: true, FeedMemory: 8 << 30}
+}
+
 // add starts a node on a machine of its own, with an even share of the budget.
-func (r *linkRig) add(ctx context.Context, self replica.Identity, senders int) (*replica.Node, *link.Exchange, link.Remote) {
+func (r *linkRig) add(ctx context.Context, node *replica.Node, far string, senders int) (*link.Exchange, link.Remote) {
+	self := node.Options().Self
 	machine, err := r.wan.AddMachine(self.Site)
 	must(r.b, err)
 	listener, err := machine.Listen()
 	must(r.b, err)
-	options := replica.Options{
-		Self: self, Partitions: linkPartitions, Target: 10 * time.Minute, Delta: true, FeedMemory: 8 << 30,
-		Relays: func(partition.ID) []string { return []string{self.Name, "absent"} },
-		Route:  func(partition.ID, route.View) route.Choice { return route.Choice{Site: outward.From} },
-	}
-	far := outward.From
-	if self.Role == replica.Origin {
-		far, options.Regions = outward.To, []string{outward.To}
-	}
-	node := replica.New(options)
 	exchange := link.NewExchange(node, self, partition.Shape{}, slog.New(slog.DiscardHandler))
 	exchange.Dial, exchange.Credentials = machine.Dial, r.credentials(self)
 	exchange.SetBudgets(map[string]float64{far: linkBudget}, 0)
 	exchange.SetShare(link.Share{Senders: senders, Kept: 1 / float64(senders)})
 	r.nodes = append(r.nodes, node)
 	r.tasks.Go(func() { _ = exchange.Run(ctx, listener) }) // if it fails, no rows arrive
-	return node, exchange, link.Remote{Name: self.Name, Site: self.Site, Address: machine.Address}
+	return exchange, link.Remote{Name: self.Name, Site: self.Site, Address: machine.Address}
 }
 
 func (r *linkRig) credentials(self replica.Identity) *trust.Credentials {
@@ -176,19 +183,19 @@ func (r *linkRig) rows() (rows int64) {
 }
 
 // write returns a partition's n'th write. Writes go round its rows, in an order unrelated to where they are stored.
-func (r *linkRig) write(p partition.ID, n int64) replica.Write {
+func (r *linkRig) write(p partition.ID, n int64) exporter.Write {
 	const stride = 7919
 	round, number := n/partitionRows, n%partitionRows
 	if round > 0 { // the first round decides where they are stored
 		number = number * stride % partitionRows
 	}
-	return replica.Write{Table: r.table, Key: r.table.Key(uint64(p)<<32 | uint64(number)), Value: r.values.of(number, round)}
+	return exporter.Write{Table: r.table, Key: r.table.Key(uint64(p)<<32 | uint64(number)), Value: r.values.of(number, round)}
 }
 
 // train keeps some rows waiting in a partition's feed, until ctx ends.
 func (r *linkRig) train(ctx context.Context, p partition.ID) {
 	const batchRows, waitingRows = 500, 5000
-	held, writes := r.from[p].Copy(p), make([]replica.Write, batchRows)
+	held, writes := r.from[p].Copy(p), make([]exporter.Write, batchRows)
 	for version := row.Version(0); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		for room := waitingRows - r.backlog(p); room >= batchRows; room -= batchRows {
 			first := r.written[p].Add(batchRows) - batchRows

@@ -10,7 +10,7 @@ We blamed the rows that then cross without bases. So we logged, for every feed a
    just as full, and those moves caused the refusals. But a receiver that holds a version lacks nothing before it. A row is now dated from there, so hot rows give way to cold ones.
 2. **A returning relay took its share back as soon as it heard the origin.** While it drew level, its sibling did all the work on half the budget. It now waits until it imports.
 3. **A partition that has moved had only an equal share.** Its whole backlog is raw and due at once: 2,000 rows at 240 a minute, with 3 minutes to the bound.
-   Now a partition's turns come twice as often for each 25 s that it is late, up to 64 times ([queue.go](../internal/feeding/replica/queue.go)).
+   Now a partition's turns come twice as often for each 25 s that it is late, up to 64 times ([queue.go](../internal/feeding/mux/queue.go)).
    Strict oldest-first was not built: in a recovery it would push the partitions that had finished back past the bound.
 4. **The origin dropped a cut region's feed just before that region came back to it,** because the region's first word is that another feeds it. It now waits 6 s.
    This one we found by reading, and did not measure alone.

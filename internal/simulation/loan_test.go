@@ -36,11 +36,11 @@ func (w *world) stepLoans() {
 	const lease = 600 * time.Millisecond
 	if n := w.leader; n != nil && (n == w.witness.holder || w.now > w.witness.until) {
 		w.witness = witness{n, w.now + lease + step}
-		n.replica.Witness(w.clock(n), w.clock(n)+lease)
+		n.exporter.Witness.VoteUntil(w.clock(n), w.clock(n)+lease)
 	}
 	for _, n := range w.nodes {
 		if n.Role == replica.Relay && n.running() {
-			n.holding.shares, n.holding.until = n.replica.Shares(w.clock(n))
+			n.holding.shares, n.holding.until = n.importer.Loans.Shares(w.clock(n))
 		}
 	}
 	for _, region := range w.regions {

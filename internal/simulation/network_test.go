@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
@@ -127,7 +128,7 @@ func (w *world) transmit(c *connection, i int) {
 		if len(bytes) == 0 {
 			return
 		}
-		if len(bytes) > replica.MaxFrame {
+		if len(bytes) > mux.MaxFrame {
 			w.fatalf("%s made a frame of %d bytes", from.node.Name, len(bytes))
 		}
 		if from.node == w.stalling {

@@ -5,8 +5,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -17,8 +20,13 @@ import (
 type node struct {
 	replica.Identity
 	replica *replica.Node
-	paused  bool
-	disk    *disk.Memory
+	// Of these, an origin node has the first, a relay the other two, and a host the last.
+	exporter *exporter.Node
+	importer *importer.Node
+	serving  *serving.Node
+
+	paused bool
+	disk   *disk.Memory
 	// images is copies of the disk from earlier times.
 	images []*disk.Memory
 	// A node's clock starts anywhere, and runs a little fast or slow.
@@ -50,17 +58,26 @@ func (w *world) start(n *node) {
 	n.nextAudit = w.clock(n) + w.auditEvery
 	options := w.options
 	options.Self, options.Log = n.Identity, w.logger(n)
-	options.Route = func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }
-	options.Relays = func(p partition.ID) []string {
+	choose := func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }
+	relays := func(p partition.ID) []string {
 		first := (int(p) + n.swapped) % 2
 		return []string{fmt.Sprintf("%s-relay-%d", n.Site, first), fmt.Sprintf("%s-relay-%d", n.Site, 1-first)}
 	}
-	if n.Role == replica.Origin {
-		options.Regions = w.regions
+	switch n.Role {
+	case replica.Origin:
+		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Inherits: w.inherits()})
+		n.replica = n.exporter.Node
+	case replica.Relay:
+		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Inherits: w.inherits()})
+		n.serving = n.importer.Node
+		n.replica = n.serving.Node
+	case replica.Host:
+		n.serving = serving.NewHost(serving.HostOptions{Options: options, Relays: relays})
+		n.replica = n.serving.Node
 	}
-	n.replica = replica.New(options)
 	for _, p := range partition.All(partitions) {
-		held := n.replica.Hold(w.clock(n), p)
+		n.replica.Hold(w.clock(n), p)
+		held := n.image(p)
 		err := checkpoint.Read(n.disk, fileOf(p), "", func(r io.Reader) error { return held.Load(w.clock(n), r) })
 		w.logf("%s starts, partition %d: %v", n.Name, p, err)
 	}
@@ -81,6 +98,21 @@ func (w *world) stop(n *node) {
 	n.replica, n.disk = nil, n.disk.Crash(w.random)
 }
 
+// imager is a copy that can be saved and loaded.
+type imager interface {
+	Load(now time.Duration, from io.Reader) error
+	Save(to io.Writer) (row.Version, error)
+	Saved(frontier row.Version)
+}
+
+// image returns a copy as the node saves and loads it.
+func (n *node) image(p partition.ID) imager {
+	if n.Role == replica.Origin {
+		return n.exporter.Copy(p)
+	}
+	return n.serving.Copy(p)
+}
+
 func fileOf(p partition.ID) string { return fmt.Sprint("partition-", p) }
 
 func (w *world) maybeSave(n *node) {
@@ -90,7 +122,7 @@ func (w *world) maybeSave(n *node) {
 }
 
 func (w *world) save(n *node, p partition.ID) {
-	held := n.replica.Copy(p)
+	held := n.image(p)
 	var frontier row.Version
 	err := checkpoint.Write(n.disk, fileOf(p), "", func(file io.Writer) (err error) {
 		frontier, err = held.Save(meanwhile{file, func() { w.stir(n) }})

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	terms "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -28,7 +29,7 @@ type origin struct {
 type entry struct {
 	version  row.Version
 	terms    terms.History
-	writes   [partitions][]replica.Write
+	writes   [partitions][]exporter.Write
 	drop     row.Table
 	override bool
 	note     []byte
@@ -54,7 +55,7 @@ func (w *world) maybeAudit(n *node) {
 
 func (n *node) audit() {
 	for _, p := range partition.All(partitions) {
-		n.replica.Copy(p).Audit()
+		n.exporter.Copy(p).Audit()
 	}
 }
 
@@ -91,7 +92,7 @@ func (w *world) issue(version row.Version) {
 func (w *world) follow(n *node) {
 	now := w.clock(n)
 	for _, p := range partition.All(partitions) {
-		held := n.replica.Copy(p)
+		held := n.exporter.Copy(p)
 		held.SetLeading(n == w.leader)
 		if w.leader != nil {
 			held.Confirm(w.version, now)
@@ -107,19 +108,19 @@ func (w *world) applyLog(n *node, end int) {
 	for ; n.applied < min(end, len(w.log)); n.applied++ {
 		e := &w.log[n.applied]
 		if e.note != nil {
-			n.replica.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
+			n.exporter.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
 			continue
 		}
 		w.issued[e.version] = true
 		for p, writes := range e.writes {
-			n.replica.Copy(partition.ID(p)).SetHistory(e.terms, false)
+			n.exporter.Copy(partition.ID(p)).SetHistory(e.terms, false)
 			if e.override {
-				n.replica.Copy(partition.ID(p)).CommitOverride(e.version)
+				n.exporter.Copy(partition.ID(p)).CommitOverride(e.version)
 			}
 			if e.drop != 0 {
-				n.replica.Copy(partition.ID(p)).CommitDrop(w.clock(n), e.version, e.drop)
+				n.exporter.Copy(partition.ID(p)).CommitDrop(w.clock(n), e.version, e.drop)
 			}
-			n.replica.Copy(partition.ID(p)).Commit(w.clock(n), e.version, writes)
+			n.exporter.Copy(partition.ID(p)).Commit(w.clock(n), e.version, writes)
 		}
 	}
 }
@@ -134,7 +135,7 @@ func (w *world) publish(rows []*history) {
 	for _, h := range rows {
 		if h.newest().version != w.version {
 			value := h.change(w.random, w.grid, w.version, w.now)
-			e.writes[h.partition] = append(e.writes[h.partition], replica.Write{Table: h.table, Key: h.key, Value: value})
+			e.writes[h.partition] = append(e.writes[h.partition], exporter.Write{Table: h.table, Key: h.key, Value: value})
 		}
 	}
 	w.log = append(w.log, e)

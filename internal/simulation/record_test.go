@@ -156,7 +156,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 
 func (w *world) checkServed(n *node, h *history) {
 	clock := func() time.Duration { return w.clock(n) }
-	if n.replica.NewReader().Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+	if n.serving.NewReader().Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
 		return
 	}
 	w.answers++
@@ -181,7 +181,7 @@ func (w *world) serveAll(n *node) {
 func (w *world) unconverged() string {
 	for _, n := range w.nodes {
 		if n.Role != replica.Origin {
-			if err := n.replica.Ready(w.clock(n)); err != nil {
+			if err := n.serving.Ready(w.clock(n)); err != nil {
 				return fmt.Sprintf("%s: %v", n.Name, err)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -98,8 +99,8 @@ func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
 		w.localRate = math.Inf(1)
 		w.wipe("east-host-0")
 		w.run(time.Second)
-		if host := w.named("east-host-0"); host.replica.Ready(w.clock(host)) != nil {
-			w.fatalf("%v", host.replica.Ready(w.clock(host)))
+		if host := w.named("east-host-0"); host.serving.Ready(w.clock(host)) != nil {
+			w.fatalf("%v", host.serving.Ready(w.clock(host)))
 		}
 	})
 }
@@ -108,7 +109,7 @@ func TestSilenceIsNotFreshnessAndIdlenessIsNotStaleness(t *testing.T) {
 	eachLoaded(t, func(w *world) {
 		host := w.named("east-host-0")
 		w.run(3*bound, func() {
-			if err := host.replica.Ready(w.clock(host)); err != nil {
+			if err := host.serving.Ready(w.clock(host)); err != nil {
 				w.fatalf("with an idle trainer: %v", err)
 			}
 		})
@@ -116,8 +117,8 @@ func TestSilenceIsNotFreshnessAndIdlenessIsNotStaleness(t *testing.T) {
 			member.isolated = true // the leader stays connected, but nothing confirms it
 		}
 		w.run(bound)
-		var refusal *replica.NotReady
-		if err := host.replica.Ready(w.clock(host)); !errors.As(err, &refusal) || refusal.Reason != replica.Stale {
+		var refusal *serving.NotReady
+		if err := host.serving.Ready(w.clock(host)); !errors.As(err, &refusal) || refusal.Reason != serving.Stale {
 			w.fatalf("with a deposed leader: %v", err)
 		}
 	})
@@ -137,7 +138,7 @@ func TestOneRelayCutFromTheOriginCostsNoReadiness(t *testing.T) {
 					}
 				}
 				for _, host := range w.withRole(replica.Host) {
-					if err := host.replica.Ready(w.clock(host)); err != nil {
+					if err := host.serving.Ready(w.clock(host)); err != nil {
 						w.fatalf("with %s cut, %s: %v", relay, host.Name, err)
 					}
 				}
@@ -203,7 +204,7 @@ func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
 // which rows are changed, missing and made up. It returns how many.
 func (w *world) diverge(n *node) (planted int) {
 	var snapshot bytes.Buffer
-	_, err := n.replica.Copy(0).Save(&snapshot)
+	_, err := n.image(0).Save(&snapshot)
 	rows, loadErr := rowset.Load(&snapshot)
 	if err = errors.Join(err, loadErr); err != nil {
 		w.fatalf("%v", err)

@@ -59,7 +59,6 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.plan = w.newPlan(float64(seed % 2))
 	w.options = replica.Options{
 		Partitions: partitions, Target: target, Bound: bound,
-		Inherits:   w.inherits(),
 		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
 		Delta:      random.IntN(4) > 0,
 		FeedMemory: pick[int64](random, 1<<10, 24<<10, 1<<30, 1<<30),

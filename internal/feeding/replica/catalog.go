@@ -8,9 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/model/catalog"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -48,8 +46,8 @@ func (n *Node) Learn(news *catalog.Catalog) {
 	n.catalog.current.Store(merged)
 	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound)
 	n.prepareTables()
-	for _, peer := range n.connected() {
-		peer.wake()
+	for _, peer := range n.Peers() {
+		peer.Wake()
 	}
 }
 
@@ -62,40 +60,40 @@ func (n *Node) SetWeights(weights map[row.Table]float64) {
 }
 
 func (n *Node) prepareTables() {
-	for c := range n.held {
-		c.mu.Lock()
-		if !c.closed {
+	for c := range n.Copies {
+		c.Lock()
+		if !c.Closed() {
 			c.prepareTables()
 		}
-		c.mu.Unlock()
+		c.Unlock()
 	}
 }
 
 // prepareTables gives the copy every recorded table, with its weight. It needs even those of which
 // it has no rows: a sender compares only its own tables, and a receiver may have rows that were deleted since.
 func (c *Copy) prepareTables() {
-	c.node.mu.Lock()
-	weights := c.node.weights
-	c.node.mu.Unlock()
-	recorded := c.node.Catalog()
+	c.Node.mu.Lock()
+	weights := c.Node.weights
+	c.Node.mu.Unlock()
+	recorded := c.Node.Catalog()
 	for _, name := range recorded.Names() {
-		c.partition.Rows.Table(recorded.Tables[name])
+		c.Partition.Rows.Table(recorded.Tables[name])
 	}
 	if recorded == nil { // the node's own file is then the best guess, and an empty table changes no answer
 		for _, table := range slices.Sorted(maps.Keys(weights)) {
-			c.partition.Rows.Table(table)
+			c.Partition.Rows.Table(table)
 		}
 	}
-	for _, table := range c.partition.Rows.Tables() {
+	for _, table := range c.Partition.Rows.Tables() {
 		if weight, given := weights[table.ID()]; given {
-			c.partition.SetWeight(table, weight)
+			c.Partition.SetWeight(table, weight)
 		}
 	}
 }
 
 // markUnrecordedTables lets the next image shed the tables that came from a node of an earlier release.
 func (c *Copy) markUnrecordedTables() {
-	known := c.node.Catalog()
+	known := c.Node.Catalog()
 	if known == nil {
 		return
 	}
@@ -103,35 +101,16 @@ func (c *Copy) markUnrecordedTables() {
 	for _, id := range known.Tables {
 		recorded[id] = true
 	}
-	for _, table := range c.partition.Rows.Tables() {
+	for _, table := range c.Partition.Rows.Tables() {
 		table.Unrecorded = !recorded[table.ID()]
 	}
-}
-
-// TablesHeld lists the tables of which the node has live rows, and the partitions for which that list
-// is complete: those whose copies have caught up with a confirmed leader since they were loaded.
-func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {
-	listed := map[row.Table]bool{}
-	for c := range n.held {
-		c.mu.RLock()
-		for _, table := range c.partition.Rows.Tables() {
-			if table.Len() > table.Tombstones() && !listed[table.ID()] {
-				tables, listed[table.ID()] = append(tables, table.ID()), true
-			}
-		}
-		if c.asOf() != frontier.Never {
-			complete = append(complete, c.id)
-		}
-		c.mu.RUnlock()
-	}
-	return tables, complete
 }
 
 // catalogToSend returns the catalog if the peer is downstream and has not been sent it yet.
 // Call it after the frame's rows have been read.
 func (p *Peer) catalogToSend() []byte {
 	known := p.node.Catalog()
-	downstream := p.remote.Role > p.node.options.Self.Role || p.remote.Role == Relay && p.node.options.Self.Role == Relay && p.fed.Load()
+	downstream := p.direction == Downstream || p.direction == Alongside && p.fed.Load()
 	if !downstream || known == p.catalogSent {
 		return nil
 	}
@@ -141,13 +120,13 @@ func (p *Peer) catalogToSend() []byte {
 
 // receiveCatalog believes only a peer that is upstream. Of two relays, that is one to which the other has subscribed.
 func (p *Peer) receiveCatalog(encoded []byte) error {
-	upstream := p.remote.Role < p.node.options.Self.Role || p.remote.Role == Relay && p.node.options.Self.Role == Relay && p.subscribed.Load()
+	upstream := p.direction == Upstream || p.direction == Alongside && p.subscribed.Load()
 	if !upstream || len(encoded) == 0 {
 		return nil
 	}
 	news, err := catalog.Decode(encoded)
 	if err != nil {
-		return fmt.Errorf("malformed frame from %s: %w", p.remote.Name, err)
+		return fmt.Errorf("malformed frame from %s: %w", p.Remote.Name, err)
 	}
 	p.node.Learn(news)
 	return nil

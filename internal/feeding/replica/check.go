@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -9,106 +10,116 @@ import (
 )
 
 // A sender that awaits checks (feed/vouch.go) sends nothing more until the receiver has made its last.
-// The receiver checks what hosts can give it (refill.go), and then its own rows from before an override.
+// The receiver checks what hosts can give it (a Refill), and then its own rows from before an override.
 
 const (
-	// checkedRows is about how many rows one check covers. A host's lookups wait for it, so there it covers fewer.
-	checkedRows     = 4 << 10
-	hostCheckedRows = 512
+	// checkedRows is about how many rows one check covers, unless the node's Hooks say otherwise.
+	checkedRows = 4 << 10
 	// checksAtOnce is how many follow each answer. The number on their way thus grows gradually.
 	checksAtOnce = 2
 )
+
+// Refill brings a session rows from elsewhere in the region, which it takes only if its sender vouches for them.
+type Refill interface {
+	// Fetching reports whether rows are still arriving. Once they have, the refill calls BeginChecks and ContinueChecks.
+	Fetching() bool
+	// Continue follows the session's Start, and the checks of each fetch. It begins another fetch, or reports false.
+	Continue(now time.Duration) (more bool)
+	// Skip says that the sender can vouch for nothing, because it is of an earlier release.
+	Skip()
+	// Close follows the end of a session whose refill is not over.
+	Close()
+}
 
 // checking is a receiver's part in the checks that begin its session.
 type checking struct {
 	// secret keys the session's sums, if it began with a refill.
 	secret []byte
-	// refill is nil once that is over, or if there is none.
-	refill *refill
 	// checker is the checks now under way, or nil.
 	checker *vouch.Checker
 	// ownRowsChecked says that the copy's own rows have had their turn.
 	ownRowsChecked bool
 }
 
-func (c *Copy) beginChecks(in *inbound, candidates vouch.Candidates) {
-	rows := checkedRows
-	if c.options.Self.Role == Host {
-		rows = hostCheckedRows
-	}
-	in.checker = vouch.NewChecker(candidates, vouch.NewHasher(in.secret), in.receiver.SenderTables, rows)
+// BeginChecks sets out some rows for a session's sender to vouch for.
+func (c *Copy) BeginChecks(in *Inbound, candidates vouch.Candidates) {
+	rows := cmp.Or(c.Node.hooks.CheckedRows, checkedRows)
+	in.checker = vouch.NewChecker(candidates, vouch.NewHasher(in.secret), in.Receiver.SenderTables, rows)
 }
 
-// continueChecks takes the session as far as it can go without hearing from its sender, or from a host.
-func (c *Copy) continueChecks(now time.Duration, in *inbound) {
-	for !in.fetching() {
+// ContinueChecks takes the session as far as it can go without hearing from its sender, or from a host.
+func (c *Copy) ContinueChecks(now time.Duration, in *Inbound) {
+	for in.Refill == nil || !in.Refill.Fetching() {
 		switch {
 		case in.checker != nil && !in.checker.Done():
 			in.ask()
 			return
 		case in.checker != nil:
 			in.checker = nil
-		case in.refill != nil:
-			c.continueRefill(now, in)
-		case !in.ownRowsChecked && in.receiver.PrecedesOverride():
+		case in.Refill != nil:
+			if !in.Refill.Continue(now) {
+				in.Refill = nil
+			}
+		case !in.ownRowsChecked && in.Receiver.PrecedesOverride():
 			in.ownRowsChecked = true
-			c.beginChecks(in, in.receiver.RestampedRows())
+			c.BeginChecks(in, in.Receiver.RestampedRows())
 		default:
-			in.post(&wire.Message{Body: &wire.Message_Check{Check: &wire.Check{Last: true}}})
+			in.Post(&wire.Message{Body: &wire.Message_Check{Check: &wire.Check{Last: true}}})
 			return
 		}
 	}
 }
 
-func (in *inbound) ask() {
+func (in *Inbound) ask() {
 	for range checksAtOnce {
 		if check := in.checker.Next(); check != nil {
-			in.post(&wire.Message{Body: &wire.Message_Check{Check: check}})
+			in.Post(&wire.Message{Body: &wire.Message_Check{Check: check}})
 		}
 	}
 }
 
 // startChecks follows a session's Start.
-func (c *Copy) startChecks(now time.Duration, in *inbound, start *wire.Start) {
+func (c *Copy) startChecks(now time.Duration, in *Inbound, start *wire.Start) {
 	if !start.AwaitsChecks {
-		if in.refill != nil { // the sender is of an earlier release, and can vouch for nothing
-			in.refill, c.refillStage = nil, refillOver
+		if in.Refill != nil {
+			in.Refill.Skip()
+			in.Refill = nil
 		}
 		return
 	}
-	lost, restamped := in.receiver.LostTables()
+	lost, restamped := in.Receiver.LostTables()
 	for _, id := range lost {
-		c.dropTable(id, restamped)
+		c.DropTable(id, restamped)
 	}
-	c.continueChecks(now, in)
+	c.ContinueChecks(now, in)
 }
 
-func (c *Copy) handleChecked(now time.Duration, in *inbound, answer *wire.Checked) error {
+func (c *Copy) handleChecked(now time.Duration, in *Inbound, answer *wire.Checked) error {
 	if in.checker == nil {
 		return errors.New("an answer came to no check")
 	}
-	changed := c.partition.Changed
+	changed := c.Partition.Changed
 	if err := in.checker.Take(answer); err != nil {
 		return err
 	}
-	c.continueChecks(now, in)
-	if c.partition.Changed != changed {
-		c.notifyAll()
+	c.ContinueChecks(now, in)
+	if c.Partition.Changed != changed {
+		c.NotifyAll()
 		c.dropMisled(in)
 	}
 	return nil
 }
 
-func (c *Copy) answerCheck(now time.Duration, out *outbound, check *wire.Check) {
-	answer, err := out.sender.HandleCheck(check)
+func (c *Copy) answerCheck(now time.Duration, out *Outbound, check *wire.Check) {
+	answer, err := out.Sender.HandleCheck(check)
 	switch {
 	case err != nil:
 		c.fail(out, err)
 	case answer == nil:
 		out.notify()
-	case !c.partition.Rows.Damaged():
+	case !c.Partition.Rows.Damaged():
 		message := &wire.Message{Body: &wire.Message_Checked{Checked: answer}}
 		out.announce(now, message)
-		out.post(message)
+		out.Post(message)
 	}
 }

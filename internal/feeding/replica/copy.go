@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,143 +14,140 @@ import (
 )
 
 // Copy is a node's copy of one partition.
+//
+// Save, Saved, Unsaved, Load, Status, Damaged, Digest, Read and List take the copy's lock themselves.
+// The other methods, and the fields below the lock, are for its Policy, which must hold it.
 type Copy struct {
-	node    *Node
-	options *Options
-	id      partition.ID
-	log     *slog.Logger
-	// started is no earlier than the end of the node's last incarnation, or the copy's last repair.
-	started time.Duration
-	// relays names the region's relays of this partition. It is empty on an origin.
-	relays []string
+	Node    *Node
+	Options *Options
+	ID      partition.ID
+	Log     *slog.Logger
+	Policy  Policy
 
-	mu       sync.RWMutex
-	closed   bool
-	outbound []*outbound
-	inbound  []*inbound
+	sync.RWMutex
+	Contents
+	// Outbound is the sessions in which the copy sends, and Inbound those in which it receives.
+	Outbound []*Outbound
+	Inbound  []*Inbound
+
+	closed bool
+	// retryAt is the earliest that the copy may subscribe to each peer again.
+	retryAt map[*Peer]time.Duration
 	// audits counts the audits of this copy that have finished.
-	audits int
-	// inquiries are the questions to relays that are still open.
-	inquiries []*Inquiry
-
-	contents
-	leadership
-	readiness
-	hurrying
-	sources
-	lookups
-	upkeep
+	audits     int
+	divergence divergence
+	upkeep     upkeep
 }
 
 func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
-	options := &node.options
-	c := &Copy{node: node, options: options, id: id, log: options.Log.With("partition", id), started: now}
-	if options.Self.Role != Origin {
-		c.relays = options.Relays(id)
+	c := &Copy{
+		Node: node, Options: &node.options, ID: id, Log: node.options.Log.With("partition", id),
+		retryAt: map[*Peer]time.Duration{},
 	}
-	c.retryAt = map[*Peer]time.Duration{}
-	c.lookups = newLookups(options.Self.Incarnation + uint64(id))
-	c.install(now, c.newContents(rowset.New()))
+	c.Contents = c.NewContents(rowset.New())
+	c.prepareTables()
+	c.Policy = node.hooks.NewPolicy(now, c)
 	return c
 }
 
-// contents is the part of a copy that loading an image replaces.
-type contents struct {
-	partition *feed.Partition
-	// regions is the feeds to other sites. They outlive their sessions.
-	regions []*regionFeed
+// Contents is the part of a copy that loading an image replaces.
+type Contents struct {
+	Partition *feed.Partition
+	// Regions is the feeds to other sites.
+	Regions []*RegionFeed
+	// regionOptions is how those feeds send.
+	regionOptions feed.Options
 }
 
-func (c *Copy) newPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partition {
+// NewContents returns contents that are not yet the copy's. It needs no lock.
+func (c *Copy) NewContents(rows *rowset.Set) Contents {
+	return Contents{
+		Partition:     c.NewPartition(rows, &c.Node.memory),
+		regionOptions: feed.Options{Policy: c.Options.Policy, Delta: c.Options.Delta, Noted: c.Node.hooks.NoteDeliveries},
+	}
+}
+
+// NewPartition returns a partition that is set up like the copy's own. It needs no lock.
+func (c *Copy) NewPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partition {
 	const marksPerTarget = 200
-	timeline := frontier.NewTimeline(c.options.Target / marksPerTarget)
-	planner := priority.NewPlanner(c.options.Target, c.options.Bound)
-	planner.SetRounds(c.options.TopK)
+	timeline := frontier.NewTimeline(c.Options.Target / marksPerTarget)
+	planner := priority.NewPlanner(c.Options.Target, c.Options.Bound)
+	planner.SetRounds(c.Options.TopK)
 	return feed.NewPartition(rows, timeline, planner, memory)
 }
 
-// newContents needs no lock.
-func (c *Copy) newContents(rows *rowset.Set) contents {
-	made := contents{partition: c.newPartition(rows, &c.node.memory)}
-	for _, site := range c.options.Regions {
-		made.addRegion(site, c.options).trackedFrom = rows.Frontier
+// Replace ends every session, and gives the copy other contents. If it fails, it frees those.
+func (c *Copy) Replace(contents Contents) error {
+	if c.closed {
+		contents.Partition.Close()
+		return errors.New("the partition is no longer held")
 	}
-	return made
-}
-
-func (c *Copy) install(now time.Duration, made contents) {
-	c.contents, c.upkeep, c.trackedSince = made, upkeep{}, now
+	c.freeContents()
+	c.Contents = contents
+	c.upkeep = upkeep{}
 	c.prepareTables()
+	return nil
 }
 
-// uninstall ends every session and frees the contents.
-func (c *Copy) uninstall() {
-	c.endOutbound()
-	for _, in := range slices.Clone(c.inbound) {
-		c.unsubscribe(in)
-	}
-	c.partition.Close()
-	c.regions = nil
+func (c *Copy) freeContents() {
+	c.EndOutbound()
+	c.unsubscribeFromAll()
+	c.Partition.Close()
+	c.Regions = nil
 }
 
 func (c *Copy) close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.uninstall()
-	c.closed, c.leading = true, false
+	c.Lock()
+	defer c.Unlock()
+	c.freeContents()
+	c.closed = true
 }
 
+// Closed reports whether the node has released the copy. It then has no rows and no sessions.
+func (c *Copy) Closed() bool { return c.closed }
+
 // tick is given the peers that are not hosts, and adds this partition to the node's next offer.
-func (c *Copy) tick(now time.Duration, peers []*Peer, next *offer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
+	c.Lock()
+	defer c.Unlock()
 	if c.closed {
 		return
 	}
-	if c.options.Self.Role != Origin {
-		c.checkCeiling(now)
-	}
-	c.repairIfDamaged(now)
-	switch c.options.Self.Role {
-	case Origin:
-		c.tickOrigin(now, peers)
-		next.feeds.addIf(c.leading, c.id)
-	case Relay:
-		c.observe(now)
-		c.subscribeToSibling(now, peers)
-		c.tickRefill(now)
-		c.chooseImport(now, peers)
-		c.expireRegions(now)
-		c.reportLookups(now)
-		c.recallLookups(now)
-		c.offerOnward(now, next)
-	case Host:
-		c.observe(now)
-		c.followImporter(now, peers)
-	}
-	c.tickHurry(now)
+	c.RepairIfDamaged(now)
+	c.Policy.Tick(now, peers, next)
 	c.sweepTombstones(now)
 	c.settle(now)
 }
 
 // disconnect forgets all that involves a peer.
 func (c *Copy) disconnect(peer *Peer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if out := c.outboundTo(peer); out != nil {
+	c.Lock()
+	defer c.Unlock()
+	if out := c.OutboundTo(peer); out != nil {
 		c.closeOutbound(out, keepThroughCut)
 	}
-	if in := c.inboundFrom(peer); in != nil {
+	if in := c.InboundFrom(peer); in != nil {
 		c.closeInbound(in)
 	}
-	for _, inquiry := range c.inquiries {
-		inquiry.release(peer)
-	}
 	delete(c.retryAt, peer)
+	c.Policy.HandleDisconnect(peer)
 }
 
-// asOf returns the last time at which the copy is proved to have lacked nothing.
-func (c *Copy) asOf() time.Duration { return c.partition.Timeline.AsOf(c.partition.Rows.Frontier) }
+// AsOf returns the last time at which the copy is proved to have lacked nothing, or frontier.Never.
+func (c *Copy) AsOf() time.Duration { return c.Partition.Timeline.AsOf(c.Partition.Rows.Frontier) }
 
-// bound is the staleness bound, or a stand-in where that is switched off.
-func (c *Copy) bound() time.Duration { return max(c.node.Bound(), c.options.Target*3/2) }
+// UnknownAge is the age of a frontier that nothing has vouched for. In milliseconds too it is negative.
+const UnknownAge = -time.Millisecond
+
+// Age returns the proved age of the copy's frontier, or UnknownAge.
+func (c *Copy) Age(now time.Duration) time.Duration { return ageSince(now, c.AsOf()) }
+
+func ageSince(now, since time.Duration) time.Duration {
+	if since == frontier.Never {
+		return UnknownAge
+	}
+	return max(0, now-since)
+}
+
+// Bound is the staleness bound, or a stand-in where that is switched off.
+func (c *Copy) Bound() time.Duration { return max(c.Node.Bound(), c.Options.Target*3/2) }

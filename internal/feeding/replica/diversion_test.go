@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -16,11 +17,11 @@ import (
 func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
 	for _, comparing := range []bool{true, false} {
 		p, diverted := newPair(t), false
-		p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+		p.route = func(_ partition.ID, view route.View) route.Choice {
 			diverted = diverted || view.Diverted != ""
 			return route.Choice{Site: "home", Relief: "west"}
 		}
-		p.origin.Copy(0).Commit(0, 1, []Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
+		p.origin.Copy(0).Commit(0, 1, []exporter.Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
 		p.run(t, 60, func(encoded []byte) []byte {
 			var frame wire.Frame
 			_ = proto.Unmarshal(encoded, &frame)
@@ -39,7 +40,7 @@ func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
 // comes apart when that site stops offering, and the diversion must not close it again.
 func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
 	p, moves := newPair(t), 0
-	p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+	p.route = func(_ partition.ID, view route.View) route.Choice {
 		switch {
 		case view.Diverted != "" && view.Source == "home":
 			moves++
@@ -57,14 +58,14 @@ func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
 
 func TestASenderFlapsIfItsConnectionBreaksTwiceWithinATarget(t *testing.T) {
 	p, flapping := newPair(t), false
-	p.relay.options.Route = func(_ partition.ID, view route.View) route.Choice {
+	p.route = func(_ partition.ID, view route.View) route.Choice {
 		flapping = slices.ContainsFunc(view.Offers, func(o route.Offer) bool { return o.Flapping })
 		return route.Choice{Site: "home"}
 	}
 	reconnect := func() {
 		p.toRelay.Close()
 		p.toOrigin.Close()
-		p.toRelay, p.toOrigin = p.origin.Connect(p.now, p.relay.options.Self, func() {}), p.relay.Connect(p.now, p.origin.options.Self, func() {})
+		p.toRelay, p.toOrigin = p.origin.Connect(p.now, p.relay.Options().Self, func() {}), p.relay.Connect(p.now, p.origin.Options().Self, func() {})
 	}
 	for i, step := range []struct {
 		breaks  bool

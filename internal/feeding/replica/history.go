@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/debounce"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -17,32 +18,29 @@ import (
 // So a copy takes on the history of whichever sender raises that version, even an empty one from an older release.
 
 const (
-	// retryAfterParting is how long a receiver waits to ask a sender of another history again.
-	retryAfterParting = 2 * time.Second
+	// retryAfterDiverged is how long a receiver waits to ask a sender of another history again.
+	retryAfterDiverged = 2 * time.Second
 	// The origin's marks reach all that follow its present log. A copy is current for so long after each.
 	currentFor = 5 * time.Second
 )
 
-// SetHistory tells an origin's copy of its group's terms. Call it before committing the first version of each.
-// ended says that a later term has begun, and has issued no version yet.
-func (c *Copy) SetHistory(h history.History, ended bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.closed {
-		c.partition.Rows.History = h
-		c.termEnded = ended
-	}
+// divergence is what a copy remembers of senders that have followed another log.
+type divergence struct {
+	// onLostLog is whether the origin's marks reach only such senders, and not this copy.
+	onLostLog   debounce.Value[bool]
+	nextWarning time.Duration
 }
 
-func (c *Copy) position() history.Position {
-	rows := c.partition.Rows
-	position := rows.History.At(max(rows.Ceiling(), c.partition.Timeline.Newest()))
+// Position returns how far the copy has got, and by which terms.
+func (c *Copy) Position() history.Position {
+	rows := c.Partition.Rows
+	position := rows.History.At(max(rows.Ceiling(), c.Partition.Timeline.Newest()))
 	position.Restamped = max(position.Restamped, rows.Restamped)
 	return position
 }
 
 func (c *Copy) isCurrent(now time.Duration) bool {
-	return len(c.partition.Timeline.After(now-currentFor)) > 0
+	return len(c.Partition.Timeline.After(now-currentFor)) > 0
 }
 
 // announcing is a sender's part.
@@ -53,8 +51,8 @@ type announcing struct {
 }
 
 // announce puts the copy's position on a message, if it has entered another term since the last announcement.
-func (out *outbound) announce(now time.Duration, message *wire.Message) {
-	position := out.copy.position()
+func (out *Outbound) announce(now time.Duration, message *wire.Message) {
+	position := out.copy.Position()
 	if position.Term() == out.announced {
 		return
 	}
@@ -70,7 +68,7 @@ func (out *outbound) announce(now time.Duration, message *wire.Message) {
 func overtakes(message *wire.Message) bool { return message.GetChecked() != nil }
 
 // senderPosition returns where a session's sender stood, at least, when it made a message.
-func (in *inbound) senderPosition(message *wire.Message) history.Position {
+func (in *Inbound) senderPosition(message *wire.Message) history.Position {
 	position := in.announced
 	if message.Position != nil {
 		position = decodePosition(message.Position)
@@ -78,30 +76,32 @@ func (in *inbound) senderPosition(message *wire.Message) history.Position {
 	if !overtakes(message) {
 		in.announced = position
 	}
-	position.Highest = max(position.Highest, in.receiver.SenderFrontier)
+	position.Highest = max(position.Highest, in.Receiver.SenderFrontier)
 	return position
 }
 
 // followHistory takes on a sender's history, if its message has raised the copy's highest version into another term.
 func (c *Copy) followHistory(sender history.Position, before row.Version) {
-	rows, highest := c.partition.Rows, c.position().Highest
+	rows, highest := c.Partition.Rows, c.Position().Highest
 	if highest > before && rows.History.TermOf(highest) != sender.TermOf(highest) {
-		rows.History, c.forsaken = rows.History.Join(sender.History), steady[bool]{}
+		rows.History = rows.History.Join(sender.History)
+		c.divergence.onLostLog = debounce.Value[bool]{}
 	}
 }
 
-// partFrom ends a session whose sender has followed another log. Only the copy that is on the lost one should raise the alarm.
-func (c *Copy) partFrom(now time.Duration, in *inbound, senderIsCurrent bool) {
-	c.unsubscribe(in)
-	c.retryAt[in.peer] = now + retryAfterParting
-	if now >= c.nextComplaint {
-		c.nextComplaint = now + time.Minute
-		c.log.Warn("a sender has followed another log, and is not listened to; if that lasts, see `freshet status`", "from", in.peer.remote.Name)
+// rejectDiverged ends a session whose sender has followed another log. Only the copy that is on the lost one should raise the alarm.
+func (c *Copy) rejectDiverged(now time.Duration, in *Inbound, senderIsCurrent bool) {
+	c.Unsubscribe(in)
+	c.retryAt[in.Peer] = now + retryAfterDiverged
+	if now >= c.divergence.nextWarning {
+		c.divergence.nextWarning = now + time.Minute
+		c.Log.Warn("a sender has followed another log, and is not listened to; if that lasts, see `freshet status`", "from", in.Peer.Remote.Name)
 	}
 	// For a while after a loss, a sender on the lost log looks current too.
-	forsaken := senderIsCurrent && !c.isCurrent(now)
-	if lasted := c.forsaken.follow(now, forsaken, currentFor); forsaken && lasted {
-		c.node.incidents.noteLostLog(now)
+	onLostLog := senderIsCurrent && !c.isCurrent(now)
+	lasted := c.divergence.onLostLog.Follow(now, onLostLog, currentFor)
+	if onLostLog && lasted {
+		c.Node.incidents.noteLostLog(now)
 	}
 }
 

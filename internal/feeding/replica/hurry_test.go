@@ -1,11 +1,15 @@
-package replica
+package replica_test
 
 import (
 	"math"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -13,9 +17,10 @@ import (
 // chain is an origin node, a relay and hosts, on a link that hot rows could fill.
 type chain struct {
 	*testing.T
-	now           time.Duration
-	origin, relay *Node
-	nodes         []*Node
+	now    time.Duration
+	origin *exporter.Node
+	relay  *importer.Node
+	nodes  []*replica.Node
 	// era is added to every version.
 	era row.Version
 	// ways has both directions of each connection.
@@ -23,7 +28,7 @@ type chain struct {
 }
 
 type way struct {
-	from, to     *Peer
+	from, to     *replica.Peer
 	rate, credit float64
 }
 
@@ -31,23 +36,45 @@ const chainTarget, chainStep = 100 * time.Second, 100 * time.Millisecond
 
 var hotTable, coldTable = row.NewTable("hot", row.FP32, 16), row.NewTable("cold", row.FP32, 16)
 
-func (c *chain) add(name, site string, role Role, relays ...string) *Node {
-	n := New(Options{
-		Self: Identity{Name: name, Site: site, Role: role}, Partitions: 1, Target: chainTarget,
-		Relays: func(partition.ID) []string { return relays },
-		Route:  func(partition.ID, route.View) route.Choice { return route.Choice{Site: "training"} },
+func chainOptions(name, site string, role replica.Role) replica.Options {
+	return replica.Options{Self: replica.Identity{Name: name, Site: site, Role: role}, Partitions: 1, Target: chainTarget}
+}
+
+// newChain has an origin node and a relay, which are connected.
+func newChain(t *testing.T, relays ...string) *chain {
+	c := &chain{T: t}
+	c.origin = exporter.New(exporter.Options{Options: chainOptions("origin", "training", replica.Origin), Regions: []string{"east"}})
+	c.relay = importer.New(importer.Options{
+		Options: chainOptions("relay", "east", replica.Relay),
+		Relays:  func(partition.ID) []string { return relays },
+		Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: "training"} },
 	})
-	if role == Origin {
-		n.options.Regions = []string{"east"}
-	}
+	c.add(c.origin.Node)
+	c.add(c.relay.Node.Node)
+	c.origin.Copy(0).SetLeading(true)
+	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
+	c.connect(c.origin.Node, c.relay.Node.Node, 6000)
+	return c
+}
+
+func (c *chain) addHost(relays ...string) *serving.Node {
+	host := serving.NewHost(serving.HostOptions{
+		Options: chainOptions("host", "east", replica.Host),
+		Relays:  func(partition.ID) []string { return relays },
+	})
+	c.add(host.Node)
+	c.connect(c.relay.Node.Node, host.Node, math.Inf(1))
+	return host
+}
+
+func (c *chain) add(n *replica.Node) {
 	n.Hold(c.now, 0)
 	c.Cleanup(n.Close)
 	c.nodes = append(c.nodes, n)
-	return n
 }
 
-func (c *chain) connect(a, b *Node, rate float64) {
-	atA, atB := a.Connect(c.now, b.options.Self, func() {}), b.Connect(c.now, a.options.Self, func() {})
+func (c *chain) connect(a, b *replica.Node, rate float64) {
+	atA, atB := a.Connect(c.now, b.Options().Self, func() {}), b.Connect(c.now, a.Options().Self, func() {})
 	c.ways = append(c.ways, way{from: atA, to: atB, rate: rate}, way{from: atB, to: atA, rate: rate})
 }
 
@@ -56,9 +83,9 @@ func (c *chain) step() {
 	const hot = 200
 	c.now += chainStep
 	version, value := c.era+row.Version(c.now/chainStep), make([]byte, hotTable.Width())
-	writes := []Write{{Table: coldTable, Key: coldTable.Key(uint64(version)), Value: value}}
+	writes := []exporter.Write{{Table: coldTable, Key: coldTable.Key(uint64(version)), Value: value}}
 	for id := range uint64(hot) {
-		writes = append(writes, Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
+		writes = append(writes, exporter.Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
 	}
 	c.origin.Copy(0).Commit(c.now, version, writes)
 	c.origin.Copy(0).Confirm(version, c.now)
@@ -82,11 +109,7 @@ func (c *chain) step() {
 
 func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 	for story, relays := range map[string][]string{"it has all its relays": {"relay"}, "one is down": {"relay", "down"}} {
-		c := &chain{T: t}
-		c.origin, c.relay = c.add("origin", "training", Origin), c.add("relay", "east", Relay, relays...)
-		c.origin.Copy(0).SetLeading(true)
-		c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
-		c.connect(c.origin, c.relay, 6000)
+		c := newChain(t, relays...)
 		for c.now < 2*chainTarget {
 			c.step()
 		}
@@ -94,8 +117,7 @@ func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 		if age() < chainTarget/2 {
 			t.Fatalf("%s: cold rows wait only %v, so the link is not full", story, age())
 		}
-		host, started := c.add("host", "east", Host, relays...), c.now
-		c.connect(c.relay, host, math.Inf(1))
+		host, started := c.addHost(relays...), c.now
 		for c.now < started+chainTarget/4 {
 			c.step()
 		}
@@ -107,13 +129,8 @@ func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 
 // The frontier can pass an override only in one step, once every row that was waiting has crossed.
 func TestAnOverrideOnAFullLinkCostsNoReadiness(t *testing.T) {
-	c := &chain{T: t}
-	c.origin, c.relay = c.add("origin", "training", Origin), c.add("relay", "east", Relay, "relay")
-	host := c.add("host", "east", Host, "relay")
-	c.origin.Copy(0).SetLeading(true)
-	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
-	c.connect(c.origin, c.relay, 6000)
-	c.connect(c.relay, host, math.Inf(1))
+	c := newChain(t, "relay")
+	host := c.addHost("relay")
 	for c.now < 3*chainTarget {
 		c.step()
 	}

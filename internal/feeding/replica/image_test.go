@@ -1,9 +1,10 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -60,8 +61,7 @@ func FuzzLoad(f *testing.F) {
 
 // FuzzApplyNote requires that no note, however wrong, keeps a row from its region once the follower leads.
 func FuzzApplyNote(f *testing.F) {
-	leader := newPair(f)
-	leader.origin.options.Self.Incarnation++
+	leader := newPair(f, func(origin *replica.Options) { origin.Self.Incarnation++ })
 	leader.publish(5)
 	leader.run(f, 5, untouched)
 	f.Add(leader.origin.Copy(0).TakeNote())

@@ -14,105 +14,124 @@ import (
 // retryAfter is the least time between two subscriptions of one copy to one peer.
 const retryAfter = 200 * time.Millisecond
 
-// inbound is a session in which this copy receives.
-type inbound struct {
-	session
-	receiver *feed.Receiver
+// Inbound is a session in which this copy receives.
+type Inbound struct {
+	Session
+	Receiver *feed.Receiver
+	// Refill, if it is not nil, has rows for the sender to vouch for before the opening comparison; see check.go.
+	Refill Refill
+	checking
 	// announced is the last position that the sender has told of.
 	announced history.Position
-	// hurried is the last awaited time that the sender was told of.
-	hurried time.Duration
-	checking
-	// nextHurry is the earliest that it may be told of another.
-	nextHurry time.Duration
+	// hurried is the last awaited time that the sender was told of, and nextHurry the earliest that it may be told of another.
+	hurried, nextHurry time.Duration
 }
 
-func (c *Copy) inboundFrom(peer *Peer) *inbound {
-	return first(c.inbound, func(in *inbound) bool { return in.peer == peer })
+// InboundFrom returns the session in which the copy receives from a peer, or nil.
+func (c *Copy) InboundFrom(peer *Peer) *Inbound {
+	return first(c.Inbound, func(in *Inbound) bool { return in.Peer == peer })
 }
 
-// importSession returns the session with another site, of which there is at most one.
-func (c *Copy) importSession() *inbound {
-	return first(c.inbound, func(in *inbound) bool { return !in.peer.local() })
+// RemoteInbound returns the session in which the copy receives from another site, of which there is at most one.
+func (c *Copy) RemoteInbound() *Inbound {
+	return first(c.Inbound, func(in *Inbound) bool { return !in.Peer.Local() })
 }
 
-// subscribe asks a peer for this partition, unless it has been asked already or just now.
-func (c *Copy) subscribe(now time.Duration, peer *Peer) {
-	if retryAt, tried := c.retryAt[peer]; tried && now < retryAt || c.inboundFrom(peer) != nil || peer.closed.Load() {
+// Subscribe asks a peer for this partition, unless it has been asked already or just now.
+// prepare, if it is not nil, may add to the session and to its request before that is sent.
+func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *wire.Subscribe)) {
+	retryAt, tried := c.retryAt[peer]
+	if tried && now < retryAt || c.InboundFrom(peer) != nil || peer.Closed() {
 		return
 	}
 	c.retryAt[peer] = now + retryAfter
-	receiver, request := c.partition.Subscribe()
-	request.Preferred = c.preferred() && slices.ContainsFunc(c.inbound, func(in *inbound) bool { return c.isOurRelay(in.peer) })
-	if !peer.local() {
-		c.partition.AddHints(now, request)
+	receiver, request := c.Partition.Subscribe()
+	if !peer.Local() {
+		c.Partition.AddHints(now, request)
 	}
-	in := &inbound{session: session{copy: c, peer: peer, number: c.node.sessions.Add(1)}, receiver: receiver}
-	if !peer.local() && c.wantsRefill() {
-		in.refill, in.secret = &refill{}, c.options.Secret[:]
-		request.CheckSecret = in.secret
+	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver}
+	if prepare != nil {
+		prepare(in, request)
 	}
-	c.inbound = append(c.inbound, in)
+	in.secret = request.CheckSecret
+	c.Inbound = append(c.Inbound, in)
 	peer.subscribed.Store(true)
-	position := c.position()
-	in.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))})
+	position := c.Position()
+	in.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))})
 }
 
-func (c *Copy) closeInbound(in *inbound) {
-	if in.refill != nil {
-		in.refill.close()
-	}
-	c.inbound = without(c.inbound, in)
-}
+// hurriesPerTarget limits what hosts can make a relay send over a budgeted link.
+// Little is lost by waiting, since each Hurry also covers the rows of the next fiftieth of a target.
+const hurriesPerTarget = 100
 
-func (c *Copy) unsubscribe(in *inbound) {
-	c.closeInbound(in)
-	in.post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
-}
-
-// handle takes one message from a peer. What belongs to no current session is ignored.
-func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed || peer.closed.Load() {
+// Hurry asks the sender, once, for the rows that the frontier needs in order to pass some time.
+func (in *Inbound) Hurry(now, awaited time.Duration) {
+	c := in.copy
+	if in.hurried >= awaited || c.AsOf() >= awaited || now < in.nextHurry {
 		return
 	}
-	c.repairIfDamaged(context.Now) // a lookup may have found some
-	defer c.repairIfDamaged(context.Now)
+	in.hurried = awaited
+	in.nextHurry = now + c.Options.Target/hurriesPerTarget
+	in.Post(&wire.Message{Body: &wire.Message_Hurry{Hurry: &wire.Hurry{}}})
+}
+
+func (c *Copy) closeInbound(in *Inbound) {
+	if in.Refill != nil {
+		in.Refill.Close()
+	}
+	c.Inbound = without(c.Inbound, in)
+}
+
+func (c *Copy) unsubscribeFromAll() {
+	for _, in := range slices.Clone(c.Inbound) {
+		c.Unsubscribe(in)
+	}
+}
+
+// Unsubscribe ends a session, and tells its sender.
+func (c *Copy) Unsubscribe(in *Inbound) {
+	c.closeInbound(in)
+	in.Post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
+}
+
+// handle takes one message from a peer.
+func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
+	c.Lock()
+	defer c.Unlock()
+	if c.closed || peer.Closed() {
+		return
+	}
+	c.RepairIfDamaged(context.Now) // a lookup may have found some
+	defer c.RepairIfDamaged(context.Now)
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
-		c.accept(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Subscribe, decodePosition(message.Position))
-	case *wire.Message_Question:
-		c.answer(context.Now, session{copy: c, peer: peer, number: message.Session}, body.Question)
-	case *wire.Message_Answer:
-		c.heard(peer, message.Session, body.Answer)
+		c.accept(context.Now, c.SessionOf(peer, message), body.Subscribe, decodePosition(message.Position))
+	case *wire.Message_Question, *wire.Message_Answer:
+		c.Policy.HandleOther(peer, context, message)
 	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check:
-		if out := c.outboundTo(peer); out != nil && out.number == message.Session {
+		if out := c.OutboundTo(peer); out != nil && out.Number == message.Session {
 			c.handleAsSender(context.Now, out, message)
 		}
 	default:
-		if peer.remote.Role == Host {
-			c.handleFetched(peer, context, message)
+		in := c.InboundFrom(peer)
+		if in == nil || in.Number != message.Session {
+			c.Policy.HandleOther(peer, context, message)
 			return
 		}
-		in := c.inboundFrom(peer)
-		if in == nil || in.number != message.Session {
-			return
-		}
-		sender, before := in.senderPosition(message), c.position()
+		sender, before := in.senderPosition(message), c.Position()
 		if !sender.MayFeed(before) {
-			c.partFrom(context.Now, in, message.Position.GetCurrent())
+			c.rejectDiverged(context.Now, in, message.Position.GetCurrent())
 			return
 		}
 		if err := c.handleAsReceiver(in, context, incarnation, message); err != nil {
-			c.log.Warn("beginning a feed again", "from", peer.remote.Name, "error", err)
-			c.unsubscribe(in)
+			c.Log.Warn("beginning a feed again", "from", peer.Remote.Name, "error", err)
+			c.Unsubscribe(in)
 		}
 		c.followHistory(sender, before.Highest)
 	}
 }
 
-func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation uint64, message *wire.Message) error {
+func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation uint64, message *wire.Message) error {
 	switch message.Body.(type) {
 	case *wire.Message_End:
 		c.closeInbound(in)
@@ -121,39 +140,40 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 		return c.handleChecked(context.Now, in, message.GetChecked())
 	case *wire.Message_Audited:
 		c.audits++
-		c.audit(in.peer) // not before: a copy that is part mended would spread the rest
+		c.AuditReceivers(in.Peer) // not before: a copy that is part mended would spread the rest
 		return nil
 	case *wire.Message_Progress:
-		if incarnation != c.options.Self.Incarnation {
+		if incarnation != c.Options.Self.Incarnation {
 			return errors.New("progress is meant for another incarnation")
 		}
 	}
-	if back := c.outboundTo(in.peer); back != nil {
-		context.Back = back.feed
+	if back := c.OutboundTo(in.Peer); back != nil {
+		context.Back = back.Feed
 	}
-	changed, mended := c.partition.Changed, c.partition.Mended
-	reply, err := in.receiver.Handle(context, message)
+	changed, mended := c.Partition.Changed, c.Partition.Mended
+	reply, err := in.Receiver.Handle(context, message)
 	if err != nil {
 		return err
 	}
-	if found := c.partition.Mended - mended; found > 0 {
-		c.log.Warn("mended rows that had diverged", "from", in.peer.remote.Name, "rows", found)
+	if found := c.Partition.Mended - mended; found > 0 {
+		c.Log.Warn("mended rows that had diverged", "from", in.Peer.Remote.Name, "rows", found)
 	}
 	switch {
 	case reply != nil:
-		in.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
+		in.Post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
 	case message.GetStart() != nil:
 		for _, drop := range message.GetStart().Drops {
-			c.dropTable(row.Table(drop.Table), row.Version(drop.Version))
+			c.DropTable(row.Table(drop.Table), row.Version(drop.Version))
 		}
 		c.startChecks(context.Now, in, message.GetStart())
 		c.dropShunned()
 	case message.GetProgress() != nil:
-		c.advanced(context.Now, in)
-	case c.partition.Changed != changed:
-		c.notifyAll()
+		c.endOutrun()
+		c.Policy.HandleProgress(context.Now, in)
+	case c.Partition.Changed != changed:
+		c.NotifyAll()
 	}
-	if c.partition.Changed != changed {
+	if c.Partition.Changed != changed {
 		c.dropMisled(in)
 	}
 	return nil
@@ -161,26 +181,17 @@ func (c *Copy) handleAsReceiver(in *inbound, context feed.Context, incarnation u
 
 // dropMisled follows a change that one session made to the rows. Another site codes against what it
 // believes us to hold, and saw nothing of that change, so its session ends before its next block is read.
-func (c *Copy) dropMisled(writer *inbound) {
-	if in := c.importSession(); in != nil && in != writer && in.receiver.Started() {
-		c.log.Info("beginning a feed again, since another sender has changed rows", "from", in.peer.remote.Name, "other", writer.peer.remote.Name)
-		c.unsubscribe(in)
+func (c *Copy) dropMisled(writer *Inbound) {
+	if in := c.RemoteInbound(); in != nil && in != writer && in.Receiver.Started() {
+		c.Log.Info("beginning a feed again, since another sender has changed rows", "from", in.Peer.Remote.Name, "other", writer.Peer.Remote.Name)
+		c.Unsubscribe(in)
 	}
 }
 
 func (c *Copy) dropShunned() {
-	for _, suspect := range slices.Clone(c.inbound) {
-		if slices.ContainsFunc(c.inbound, func(in *inbound) bool { return in.receiver.Shuns(suspect.receiver) }) {
-			c.unsubscribe(suspect)
+	for _, suspect := range slices.Clone(c.Inbound) {
+		if slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.Shuns(suspect.Receiver) }) {
+			c.Unsubscribe(suspect)
 		}
 	}
-}
-
-// advanced follows each Progress, before the lock is released.
-func (c *Copy) advanced(now time.Duration, in *inbound) {
-	c.endOutrun()
-	if in.receiver.Restored {
-		c.syncedWith(in.peer.remote.Name)
-	}
-	c.observe(now)
 }

@@ -30,7 +30,9 @@ func (i *incidents) noteRepair(now time.Duration) {
 	i.repairedAt = now
 }
 
-func (i *incidents) noteFalseRows(now time.Duration, host string) {
+// NoteFalseRows records that a host has offered rows that were never published.
+func (n *Node) NoteFalseRows(now time.Duration, host string) {
+	i := &n.incidents
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.falseHost, i.falseAt = host, now
@@ -39,7 +41,7 @@ func (i *incidents) noteFalseRows(now time.Duration, host string) {
 func (i *incidents) noteLostLog(now time.Duration) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.lostLogUntil = now + 5*retryAfterParting
+	i.lostLogUntil = now + 5*retryAfterDiverged
 }
 
 // Incidents says what a relay or host has lately come through and what to do about it, or returns nil.

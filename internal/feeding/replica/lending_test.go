@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"math"
@@ -7,28 +7,30 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
 // A region's hosts share a certificate and name themselves, so one can take a relay's name.
 func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
-	for role, trusted := range map[Role]bool{Relay: true, Host: false} {
+	for role, trusted := range map[replica.Role]bool{replica.Relay: true, replica.Host: false} {
 		t.Run(role.String(), func(t *testing.T) {
-			relay := New(Options{
-				Self: Identity{Name: "relay", Site: "east", Role: Relay}, Partitions: 1, Target: time.Minute,
+			relay := importer.New(importer.Options{
+				Options:  replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
 				Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
 			})
-			relay.Shares(0) // from now on it is a voter
-			peer := relay.Connect(0, Identity{Name: "sibling", Site: "east", Role: role}, func() {})
+			relay.Loans.Shares(0) // from now on it is a voter
+			peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: role}, func() {})
 			now := 2 * loan.Term
 			frame, _ := proto.Marshal(&wire.Frame{
-				Ping: 1, Offer: &wire.Offer{Hops: []byte{1}}, Backing: &wire.Backing{Ping: peer.pingAt(now), Own: true},
+				Ping: 1, Offer: &wire.Offer{Hops: []byte{1}}, Backing: &wire.Backing{Ping: peer.PingAt(now), Own: true},
 			})
 			if err := peer.Receive(now, frame); err != nil {
 				t.Fatal(err)
 			}
-			if shares, _ := relay.Shares(now); shares > 0 != trusted {
+			if shares, _ := relay.Loans.Shares(now); shares > 0 != trusted {
 				t.Errorf("on its word the relay may spend %v shares", shares)
 			}
 			var reply wire.Frame
@@ -40,12 +42,12 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 }
 
 func TestARelayGetsNoShareBackUntilItImports(t *testing.T) {
-	relay := New(Options{
-		Self: Identity{Name: "relay", Site: "east", Role: Relay}, Partitions: 1, Target: time.Minute,
+	relay := importer.New(importer.Options{
+		Options:  replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
 		Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
 	})
-	relay.Shares(0)
-	peer := relay.Connect(0, Identity{Name: "sibling", Site: "east", Role: Relay}, func() {})
+	relay.Loans.Shares(0)
+	peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: replica.Relay}, func() {})
 	for i, offer := range []*wire.Offer{{Hears: []byte{1}}, {Hears: []byte{1}, Hops: []byte{1}}} {
 		now := time.Duration(2+i) * loan.Term
 		frame, _ := proto.Marshal(&wire.Frame{Ping: 1, Offer: offer})

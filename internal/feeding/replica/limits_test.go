@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"math"
@@ -8,12 +8,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-func receiveFrame(p *Peer, now time.Duration, frame *wire.Frame) error {
+func receiveFrame(p *replica.Peer, now time.Duration, frame *wire.Frame) error {
 	encoded, err := proto.Marshal(frame)
 	if err != nil {
 		return err
@@ -26,10 +29,10 @@ func subscription() *wire.Frame {
 }
 
 func TestAFrameOverALimitIsRefused(t *testing.T) {
-	host := newPair(t).relay.Connect(0, Identity{Name: "host", Site: "east", Role: Host}, func() {})
+	host := newPair(t).relay.Connect(0, replica.Identity{Name: "host", Site: "east", Role: replica.Host}, func() {})
 	for story, frame := range map[string]*wire.Frame{
-		"messages": {Messages: slices.Repeat([]*wire.Message{{}}, maxMessages+1)},
-		"report":   {Report: make([]byte, maxHostReport+1)},
+		"messages": {Messages: slices.Repeat([]*wire.Message{{}}, mux.MaxMessages+1)},
+		"report":   {Report: make([]byte, replica.MaxHostReport+1)},
 		"offer":    {Offer: &wire.Offer{Ages: make([]uint32, 3)}},
 	} {
 		if receiveFrame(host, 0, frame) == nil {
@@ -41,14 +44,14 @@ func TestAFrameOverALimitIsRefused(t *testing.T) {
 func TestACatalogIsBelievedOnlyFromUpstream(t *testing.T) {
 	p := newPair(t)
 	frame := &wire.Frame{Catalog: (&catalog.Catalog{Tables: map[string]row.Table{"items": items}}).Encode()}
-	host := p.relay.Connect(0, Identity{Name: "host", Site: "east", Role: Host}, func() {})
-	onward := p.relay.Connect(0, Identity{Name: "onward", Site: "west", Role: Relay}, func() {})
-	for _, receiver := range []*Peer{p.toRelay, host, onward} {
-		if err := receiveFrame(receiver, 0, frame); err != nil || receiver.node.Catalog() != nil {
-			t.Errorf("%s taught %s a catalog (%v)", receiver.remote.Name, receiver.node.options.Self.Name, err)
+	host := p.relay.Connect(0, replica.Identity{Name: "host", Site: "east", Role: replica.Host}, func() {})
+	onward := p.relay.Connect(0, replica.Identity{Name: "onward", Site: "west", Role: replica.Relay}, func() {})
+	for _, receiver := range []*replica.Peer{p.toRelay, host, onward} {
+		if err := receiveFrame(receiver, 0, frame); err != nil || p.origin.Catalog() != nil || p.relay.Catalog() != nil {
+			t.Errorf("%s taught its sender a catalog (%v)", receiver.Remote.Name, err)
 		}
 	}
-	sibling := p.relay.Connect(0, Identity{Name: "sibling", Site: "east", Role: Relay}, func() {})
+	sibling := p.relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: replica.Relay}, func() {})
 	p.relay.Tick(0)
 	if err := receiveFrame(sibling, 0, frame); err != nil || p.relay.Catalog() == nil {
 		t.Errorf("a relay did not learn from the sibling that it subscribes to (%v)", err)
@@ -58,7 +61,7 @@ func TestACatalogIsBelievedOnlyFromUpstream(t *testing.T) {
 func TestAHostCannotFloodTheLinkWithHurries(t *testing.T) {
 	p := newPair(t)
 	p.run(t, 5, func(frame []byte) []byte { return frame })
-	host := p.relay.Connect(p.now, Identity{Name: "host", Site: "east", Role: Host}, func() {})
+	host := p.relay.Connect(p.now, replica.Identity{Name: "host", Site: "east", Role: replica.Host}, func() {})
 	frame := subscription()
 	frame.Messages = append(frame.Messages, &wire.Message{Body: &wire.Message_Hurry{Hurry: &wire.Hurry{}}})
 	for range 50 { // a second in all, and a hundredth of the target is 600 ms
@@ -68,7 +71,11 @@ func TestAHostCannotFloodTheLinkWithHurries(t *testing.T) {
 		}
 		p.relay.Tick(p.now)
 	}
-	hurries := slices.DeleteFunc(slices.Clone(p.toOrigin.outbox), func(m *wire.Message) bool { return m.GetHurry() == nil })
+	var sent wire.Frame
+	if err := proto.Unmarshal(p.toOrigin.Next(p.now, nil, math.Inf(1)), &sent); err != nil {
+		t.Fatal(err)
+	}
+	hurries := slices.DeleteFunc(sent.Messages, func(m *wire.Message) bool { return m.GetHurry() == nil })
 	if len(hurries) != 2 {
 		t.Errorf("the relay passed on %d hurries, want 2", len(hurries))
 	}
@@ -81,9 +88,9 @@ func TestAReceiverThatNeverAnswersKeepsOnlySoManyTombstones(t *testing.T) {
 		if err := receiveFrame(p.toRelay, 0, subscription()); err != nil {
 			t.Fatal(err)
 		}
-		var deletes []Write
+		var deletes []exporter.Write
 		for id := range uint64(deleted) {
-			deletes = append(deletes, Write{Table: items, Key: items.Key(id)})
+			deletes = append(deletes, exporter.Write{Table: items, Key: items.Key(id)})
 		}
 		held.Commit(0, 1, deletes)
 		held.Saved(1)
@@ -91,8 +98,8 @@ func TestAReceiverThatNeverAnswersKeepsOnlySoManyTombstones(t *testing.T) {
 			p.origin.Tick(now)
 			p.toRelay.Next(now, nil, math.Inf(1))
 		}
-		if status := held.Status(0); status.Tombstones != kept || (len(held.outbound) == 0) != (kept == 0) {
-			t.Errorf("of %d tombstones %d are kept, want %d; and there are %d sessions", deleted, status.Tombstones, kept, len(held.outbound))
+		if status := held.Status(0); status.Tombstones != kept || (len(held.Outbound) == 0) != (kept == 0) {
+			t.Errorf("of %d tombstones %d are kept, want %d; and there are %d sessions", deleted, status.Tombstones, kept, len(held.Outbound))
 		}
 	}
 }

@@ -1,24 +1,3 @@
-// Package replica is the part that every node runs, whatever its role: its
-// copies of partitions, and the feed sessions that join them to its peers.
-//
-// A driver gives a [Node] the time, calls Tick, and carries frames between
-// each [Peer] and its connection. The package has no socket, file, goroutine
-// or clock of its own, so the simulation drives the same code as a process does.
-//
-// A [Copy] is one lock around a feed.Partition and its sessions. Where to read:
-//
-//   - rows come in by origin.go, from Raft, or by inbound.go, from a peer;
-//   - they go out by outbound.go, in the turns that turn.go and queue.go share out;
-//   - a relay chooses whom to take them from in source.go and diversion.go, a host in standby.go;
-//   - lookup.go reads them, if ready.go allows, and reads.go reports what was read;
-//   - catalog.go passes down the tables and the bound that the origin recorded;
-//   - refill.go takes lost rows back from a host, and check.go has the sender vouch for them;
-//   - repair.go puts right what memory has damaged;
-//   - lending.go and senders.go agree on who may spend a site's budgets.
-//
-// It is safe for concurrent use. Locks are taken in the order Copy, then Node
-// or Peer; those two are never held while taking another. Only a
-// [Reader] holds several copies' locks, which it takes in order of partition.
 package replica
 
 import (
@@ -31,35 +10,9 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
-	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
-
-// Role is what a node does.
-type Role uint8
-
-// The roles, in the order in which a row passes through them.
-const (
-	Origin Role = iota + 1
-	Relay
-	Host
-)
-
-func (r Role) String() string {
-	if r < Origin || r > Host {
-		return "unknown"
-	}
-	return [...]string{Origin: "origin", Relay: "relay", Host: "host"}[r]
-}
-
-// Identity is who a node is.
-type Identity struct {
-	Cluster, Name, Site, Address string
-	Role                         Role
-	// Incarnation is drawn at random at each start.
-	Incarnation uint64
-}
 
 // Options is fixed for the life of a node.
 type Options struct {
@@ -76,34 +29,18 @@ type Options struct {
 	// TopK is for the policy of that name.
 	TopK priority.Rounds
 
-	// Regions, on an origin, lists the sites that it has a link to.
-	Regions []string
-	// Admit, on an origin, may refuse a subscription. It is called under the copy's lock.
-	Admit func(now time.Duration, s Subscription) bool
-	// Relays, on a relay or host, names its region's relays of a partition, the preferred one first.
-	Relays func(partition.ID) []string
-	// NoRefill, on a relay, has it take no rows from hosts, at the price of fetching lost rows from afar.
-	NoRefill bool
-	// Secret, on a relay, keys the sums by which a host's rows are checked. No host may be able to guess it.
-	Secret [32]byte
-	// Route, on a relay, picks the site to import a partition from; see route.Plan.Choose.
-	Route func(partition.ID, route.View) route.Choice
-	// Inherits names, for each relay of a region that has links to others, the sibling whose heir it is.
-	Inherits map[string]string
-
 	Log *slog.Logger
 }
 
 // Node is one process's copies and peers.
 type Node struct {
 	options   Options
+	hooks     Hooks
 	memory    feed.Memory
 	copies    []atomic.Pointer[Copy] // by partition
 	sessions  atomic.Uint64          // the last session number used
-	lookups   atomic.Uint64          // counts them, to vary which rows are sampled
-	offer     atomic.Pointer[offer]
+	offer     atomic.Pointer[Offer]
 	reach     atomic.Int32
-	traffic   traffic
 	catalog   knownCatalog
 	incidents incidents
 
@@ -112,20 +49,22 @@ type Node struct {
 	peers   []*Peer
 	report  []byte
 	weights map[row.Table]float64
-	breaks  map[string]breaks // by the nodes of other sites
-	lending
-	senders
 }
 
-// New returns a node that holds no partition yet.
-func New(options Options) *Node {
+// New returns a node that holds no partition yet. Each role's package has a constructor that calls it.
+func New(options Options, hooks Hooks) *Node {
 	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
-	n := &Node{options: options, copies: make([]atomic.Pointer[Copy], options.Partitions)}
+	n := &Node{options: options, hooks: hooks, copies: make([]atomic.Pointer[Copy], options.Partitions)}
 	n.memory.Fixed = options.FeedMemory
-	n.offer.Store(&offer{})
-	n.traffic.slowUntil, n.breaks = map[string]time.Duration{}, map[string]breaks{}
+	n.offer.Store(&Offer{})
 	return n
 }
+
+// Options returns what the node was made with.
+func (n *Node) Options() Options { return n.options }
+
+// NewSessionNumber returns a number that this node has not used before.
+func (n *Node) NewSessionNumber() uint64 { return n.sessions.Add(1) }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
 func (n *Node) Hold(now time.Duration, id partition.ID) *Copy {
@@ -154,12 +93,13 @@ func (n *Node) Release(id partition.ID) {
 
 // Close releases every copy.
 func (n *Node) Close() {
-	for c := range n.held {
-		n.Release(c.id)
+	for c := range n.Copies {
+		n.Release(c.ID)
 	}
 }
 
-func (n *Node) held(yield func(*Copy) bool) {
+// Copies yields the copies that the node holds, in order of partition.
+func (n *Node) Copies(yield func(*Copy) bool) {
 	for i := range n.copies {
 		if c := n.copies[i].Load(); c != nil && !yield(c) {
 			return
@@ -167,27 +107,22 @@ func (n *Node) held(yield func(*Copy) bool) {
 	}
 }
 
-// TickEvery returns how often to call Tick. All that a host does on a tick is
-// paced by pings or slower, and waking is most of what an idle process costs.
+// TickEvery returns how often to call Tick.
 func (n *Node) TickEvery() time.Duration {
-	const often, ticksPerPing = 20 * time.Millisecond, 4
-	if n.options.Self.Role == Host {
-		return max(often, n.options.pingEvery()/ticksPerPing)
-	}
-	return often
+	const often = 20 * time.Millisecond
+	return max(often, n.hooks.TickEvery)
 }
 
 // Tick does all that depends on time passing. It must not run beside itself.
 func (n *Node) Tick(now time.Duration) {
-	peers := n.connected()
-	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.remote.Role == Host })
-	next := &offer{}
-	n.traffic.beginTick()
-	for c := range n.held {
+	peers := n.Peers()
+	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.Remote.Role == Host })
+	next := &Offer{}
+	for c := range n.Copies {
 		c.tick(now, sources, next)
-		if n.options.Self.Role == Host {
-			c.reportSamples(now)
-		}
+	}
+	if n.hooks.AfterTick != nil {
+		n.hooks.AfterTick(now)
 	}
 	if !next.equal(n.offer.Load()) {
 		n.offer.Store(next)
@@ -204,21 +139,24 @@ func (n *Node) SetReport(report []byte) {
 	n.report = report
 }
 
-// Ready returns nil if every copy may answer, and otherwise the first *NotReady.
-func (n *Node) Ready(now time.Duration) error {
-	for c := range n.held {
-		if err := c.Ready(now); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Reach returns how many other sites the node is connected to.
 func (n *Node) Reach() int { return int(n.reach.Load()) }
 
-func (n *Node) connected() []*Peer {
+// Peers returns the node's connections, newest first. The list must not be changed.
+func (n *Node) Peers() []*Peer {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.peers
+}
+
+// setPeers replaces the list of peers. The node's lock is held.
+func (n *Node) setPeers(peers []*Peer) {
+	sites := map[string]bool{}
+	for _, p := range peers {
+		if !p.Local() {
+			sites[p.Remote.Site] = true
+		}
+	}
+	n.peers = peers
+	n.reach.Store(int32(len(sites)))
 }

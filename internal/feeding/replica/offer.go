@@ -9,40 +9,55 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// offer is what a node tells its peers about each partition; see wire.Offer.
+// Offer is what a node tells its peers about each partition; see wire.Offer.
 // It is not changed once shared.
-type offer struct {
-	feeds bitmap
-	hears bitmap
+type Offer struct {
+	// Feeds is the partitions that the node can feed to other sites.
+	Feeds Bitmap
+	// Hears is the partitions that the origin offers to this relay.
+	Hears Bitmap
 	hops  []byte
 	ages  []uint32
 }
 
-func offerFrom(message *wire.Offer) *offer {
-	return &offer{feeds: message.Feeds, hears: message.Hears, hops: message.Hops, ages: message.Ages}
+// SetImport says that the node brings a partition into its region, after so many hops from the origin.
+// The age of its frontier is in hundredths of the staleness target.
+func (o *Offer) SetImport(p partition.ID, hops int, age uint32) {
+	put(&o.hops, p, byte(hops))
+	put(&o.ages, p, age)
 }
 
-func (o *offer) message() *wire.Offer {
-	return &wire.Offer{Feeds: o.feeds, Hears: o.hears, Hops: o.hops, Ages: o.ages}
+// Hops returns what SetImport said, or zero.
+func (o *Offer) Hops(p partition.ID) int { return int(at(o.hops, p)) }
+
+// Age returns what SetImport said, or zero.
+func (o *Offer) Age(p partition.ID) uint32 { return at(o.ages, p) }
+
+func offerFrom(message *wire.Offer) *Offer {
+	return &Offer{Feeds: message.Feeds, Hears: message.Hears, hops: message.Hops, ages: message.Ages}
 }
 
-func (o *offer) equal(other *offer) bool {
+func (o *Offer) message() *wire.Offer {
+	return &wire.Offer{Feeds: o.Feeds, Hears: o.Hears, Hops: o.hops, Ages: o.ages}
+}
+
+func (o *Offer) equal(other *Offer) bool {
 	return o.sameRoutes(other) && slices.Equal(o.ages, other.ages)
 }
 
-func (o *offer) sameRoutes(other *offer) bool {
-	return bytes.Equal(o.feeds, other.feeds) && bytes.Equal(o.hears, other.hears) && bytes.Equal(o.hops, other.hops)
+func (o *Offer) sameRoutes(other *Offer) bool {
+	return bytes.Equal(o.Feeds, other.Feeds) && bytes.Equal(o.Hears, other.Hears) && bytes.Equal(o.hops, other.hops)
 }
 
-// imports reports whether the node brings a partition into its region.
-func (o *offer) imports(p partition.ID) bool { return at(o.hops, p) > 0 }
+// Imports reports whether the node brings a partition into its region.
+func (o *Offer) Imports(p partition.ID) bool { return at(o.hops, p) > 0 }
 
-// atWork reports whether a relay imports anything. One that is still drawing level
+// AtWork reports whether a relay imports anything. One that is still catching up
 // with its sibling does not, and so leaves it the share that it is feeding with.
-func (o *offer) atWork() bool { return len(o.hops) > 0 }
+func (o *Offer) AtWork() bool { return len(o.hops) > 0 }
 
-// detours reports whether it does so from another region, and so needs nothing from the origin.
-func (o *offer) detours(p partition.ID) bool { return at(o.hops, p) > 1 }
+// Detours reports whether it does so from another region, and so needs nothing from the origin.
+func (o *Offer) Detours(p partition.ID) bool { return at(o.hops, p) > 1 }
 
 // at and put treat a list as followed by zeros without end.
 func at[T byte | uint32](list []T, p partition.ID) T {
@@ -59,12 +74,14 @@ func put[T byte | uint32](list *[]T, p partition.ID, value T) {
 	}
 }
 
-// bitmap is a set of partitions.
-type bitmap []byte
+// Bitmap is a set of partitions.
+type Bitmap []byte
 
-func (b bitmap) has(p partition.ID) bool { return int(p/8) < len(b) && b[p/8]>>(p%8)&1 == 1 }
+// Has reports whether a partition is in the set.
+func (b Bitmap) Has(p partition.ID) bool { return int(p/8) < len(b) && b[p/8]>>(p%8)&1 == 1 }
 
-func (b *bitmap) addIf(condition bool, p partition.ID) {
+// AddIf adds a partition, if the condition holds.
+func (b *Bitmap) AddIf(condition bool, p partition.ID) {
 	if !condition {
 		return
 	}
@@ -74,7 +91,8 @@ func (b *bitmap) addIf(condition bool, p partition.ID) {
 	(*b)[p/8] |= 1 << (p % 8)
 }
 
-func (b bitmap) count() (n int) {
+// Count returns the size of the set.
+func (b Bitmap) Count() (n int) {
 	for _, eight := range b {
 		n += bits.OnesCount8(eight)
 	}

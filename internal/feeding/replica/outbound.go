@@ -5,154 +5,153 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// session is one subscription of one partition, on one connection.
-type session struct {
+// Session is one subscription of one partition, on one connection.
+type Session struct {
+	Peer *Peer
+	// Number is chosen by the receiver, and tells the session's messages from those of an earlier one.
+	Number uint64
 	copy   *Copy
-	peer   *Peer
-	number uint64
 }
 
-func (s session) address(message *wire.Message) *wire.Message {
-	message.Partition, message.Session = uint32(s.copy.id), s.number
+// NewSession returns a session with a number that has not been used.
+func (c *Copy) NewSession(peer *Peer) Session {
+	return Session{Peer: peer, Number: c.Node.NewSessionNumber(), copy: c}
+}
+
+// SessionOf returns the session that a peer's message names.
+func (c *Copy) SessionOf(peer *Peer, message *wire.Message) Session {
+	return Session{Peer: peer, Number: message.Session, copy: c}
+}
+
+func (s Session) address(message *wire.Message) *wire.Message {
+	message.Partition, message.Session = uint32(s.copy.ID), s.Number
 	return message
 }
 
-// post sends a message ahead of all rows.
-func (s session) post(message *wire.Message) { s.peer.post(s.address(message)) }
+// Post sends a message ahead of all rows. It needs no lock.
+func (s Session) Post(message *wire.Message) { s.Peer.Post(s.address(message)) }
+
+// PostIfRoom is Post for a message that may be lost.
+func (s Session) PostIfRoom(message *wire.Message) { s.Peer.PostIfRoom(s.address(message)) }
 
 func endMessage() *wire.Message { return &wire.Message{Body: &wire.Message_End{End: &wire.End{}}} }
 
-// outbound is a session in which this copy sends.
-type outbound struct {
-	session
+// Outbound is a session in which this copy sends.
+type Outbound struct {
+	Session
+	Feed   *feed.Feed
+	Sender *feed.Sender // nil once closed
+	Region *RegionFeed  // nil inside a site
+	// Claimed is the frontier with which the receiver subscribed.
+	Claimed row.Version
 
-	// These are guarded by the copy's lock.
-	feed   *feed.Feed
-	sender *feed.Sender // nil once closed
-	region *regionFeed  // nil inside a site
-	// claimed is the frontier with which the receiver subscribed, and preferred whether it asked to displace its sibling.
-	claimed   row.Version
+	stream *mux.Stream
+	// preferred says that the receiver asked to displace any other relay of its region.
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
 	announcing
-
-	// These are guarded by the peer's lock; see queue.go.
-	waiting [lanes]bool   // whether the session is in each lane's queue
-	round   [lanes]uint64 // in which its turn there comes
-	late    int           // by how many steps, as of its last turn
-	sole    bool          // the copy feeds no other site
 }
 
-func (c *Copy) outboundTo(peer *Peer) *outbound {
-	return first(c.outbound, func(out *outbound) bool { return out.peer == peer })
+// OutboundTo returns the session in which the copy sends to a peer, or nil.
+func (c *Copy) OutboundTo(peer *Peer) *Outbound {
+	return first(c.Outbound, func(out *Outbound) bool { return out.Peer == peer })
 }
 
-// mayFeed says who takes rows from whom. Hosts never talk across regions.
-func (c *Copy) mayFeed(remote Identity) bool {
-	local := remote.Site == c.options.Self.Site
-	switch c.options.Self.Role {
-	case Origin:
-		return c.leading && !c.partition.Rows.Damaged() && remote.Role == Relay && slices.Contains(c.options.Regions, remote.Site)
-	case Relay:
-		return remote.Role == Relay || remote.Role == Host && local
-	default:
-		return remote.Role == Relay && local
-	}
-}
-
-func (c *Copy) accept(now time.Duration, s session, request *wire.Subscribe, theirs history.Position) {
-	if old := c.outboundTo(s.peer); old != nil {
+func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, theirs history.Position) {
+	if old := c.OutboundTo(s.Peer); old != nil {
 		c.closeOutbound(old, keepForSibling)
 	}
-	out := &outbound{session: s, claimed: row.Version(request.Frontier), preferred: request.Preferred}
+	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
-	if !c.mayFeed(s.peer.remote) || c.isBehind(now, s.peer, request, theirs) || !c.attachFeed(out) {
-		s.post(endMessage())
+	if !c.Policy.Admit(now, s.Peer, request, theirs) || !c.attachFeed(out) {
+		s.Post(endMessage())
 		return
 	}
-	c.outbound = append(c.outbound, out)
-	s.peer.attach(out)
-	s.peer.fed.Store(true)
-	out.sender = out.feed.Open(now, request)
+	c.Outbound = append(c.Outbound, out)
+	out.stream = s.Peer.Attach(out)
+	s.Peer.fed.Store(true)
+	out.Sender = out.Feed.Open(now, request)
 	out.notify()
 }
 
 // attachFeed finds a session its feed. It fails if the region's other relay has that.
-func (c *Copy) attachFeed(out *outbound) bool {
-	remote := out.peer.remote
-	if remote.Site == c.options.Self.Site {
-		out.feed = c.partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
+func (c *Copy) attachFeed(out *Outbound) bool {
+	remote := out.Peer.Remote
+	if remote.Site == c.Options.Self.Site {
+		out.Feed = c.Partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
 		return true
 	}
-	region := c.regionFor(remote.Site, out.claimed)
-	if rival := region.session; rival != nil {
+	region := c.RegionFor(remote.Site, out.Claimed)
+	if rival := region.Session; rival != nil {
 		// While their files differ both may claim to be preferred, and would displace each other for ever.
-		if (!out.preferred || rival.preferred) && rival.peer.remote.Name != remote.Name {
+		if (!out.preferred || rival.preferred) && rival.Peer.Remote.Name != remote.Name {
 			return false
 		}
 		c.end(rival)
 	}
-	region.session, out.region, out.feed = out, region, region.feed
+	region.Session, out.Region, out.Feed = out, region, region.Feed
 	return true
 }
 
-func (c *Copy) closeOutbound(out *outbound, keep tenths) {
-	out.sender.Close()
-	if out.region != nil {
-		out.region.session, out.region.keep = nil, keep
+func (c *Copy) closeOutbound(out *Outbound, keep retention) {
+	out.Sender.Close()
+	if out.Region != nil {
+		out.Region.Session, out.Region.keep = nil, keep
 	} else {
-		out.feed.Close()
+		out.Feed.Close()
 	}
-	out.sender = nil
-	c.outbound = without(c.outbound, out)
-	out.peer.detach(out)
+	out.Sender = nil
+	c.Outbound = without(c.Outbound, out)
+	out.stream.Detach()
 }
 
 // end closes a session and tells its receiver, which may subscribe again.
-func (c *Copy) end(out *outbound) {
+func (c *Copy) end(out *Outbound) {
 	c.closeOutbound(out, keepThroughCut)
-	out.post(endMessage())
+	out.Post(endMessage())
 }
 
-func (c *Copy) fail(out *outbound, err error) {
-	c.log.Warn("ending a feed", "to", out.peer.remote.Name, "error", err)
+func (c *Copy) fail(out *Outbound, err error) {
+	c.Log.Warn("ending a feed", "to", out.Peer.Remote.Name, "error", err)
 	c.end(out)
 }
 
-func (c *Copy) endOutbound() {
-	for _, out := range slices.Clone(c.outbound) {
+// EndOutbound ends every session in which the copy sends.
+func (c *Copy) EndOutbound() {
+	for _, out := range slices.Clone(c.Outbound) {
 		c.end(out)
 	}
 }
 
 // endOutrun ends the sessions whose receivers need tombstones that this copy no longer has.
 func (c *Copy) endOutrun() {
-	for _, out := range slices.Clone(c.outbound) {
-		if out.sender.Outrun() {
+	for _, out := range slices.Clone(c.Outbound) {
+		if out.Sender.Outrun() {
 			c.end(out)
 		}
 	}
 }
 
-func (c *Copy) handleAsSender(now time.Duration, out *outbound, message *wire.Message) {
+func (c *Copy) handleAsSender(now time.Duration, out *Outbound, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Unsubscribe:
 		c.closeOutbound(out, keepForSibling)
 	case *wire.Message_Check:
 		c.answerCheck(now, out, body.Check)
 	case *wire.Message_Hurry:
-		c.hurry(now, out)
+		c.Policy.HandleHurry(now, out)
 	case *wire.Message_Reads:
-		c.countLookups(now, out, body.Reads)
+		c.Policy.HandleReads(now, out, body.Reads)
 	case *wire.Message_Differences:
-		if err := out.sender.HandleDifferences(now, body.Differences); err != nil {
+		if err := out.Sender.HandleDifferences(now, body.Differences); err != nil {
 			c.fail(out, err)
 			return
 		}
@@ -160,51 +159,55 @@ func (c *Copy) handleAsSender(now time.Duration, out *outbound, message *wire.Me
 	}
 }
 
-// audit has every receiver but one compared with this copy.
-func (c *Copy) audit(except *Peer) {
-	for _, out := range c.outbound {
-		if out.peer != except {
-			out.sender.Audit()
+// AuditReceivers has every receiver but one compared with this copy.
+func (c *Copy) AuditReceivers(except *Peer) {
+	for _, out := range c.Outbound {
+		if out.Peer != except {
+			out.Sender.Audit()
 			out.notify()
 		}
 	}
 }
 
-func (c *Copy) notifyAll() {
-	for _, out := range c.outbound {
+// NotifyAll tells every session in which the copy sends that it may have something new.
+func (c *Copy) NotifyAll() {
+	for _, out := range c.Outbound {
 		out.notify()
 	}
 }
 
 // notify asks the connection for a turn. The copy's lock is held.
-func (out *outbound) notify() { out.peer.enqueue(out, true, out.sender.HasLayer()) }
+func (out *Outbound) notify() { out.stream.RequestTurns(true, out.Sender.HasLayer()) }
 
-// take appends the messages of one turn.
-func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
+// Take is part of mux.Session. It takes the copy's lock.
+func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Message {
 	c := out.copy
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if out.sender == nil {
+	c.Lock()
+	defer c.Unlock()
+	if out.Sender == nil {
 		return messages
 	}
-	if out.sender.MissedATable() {
+	if out.Sender.MissedATable() {
 		c.end(out)
 		return messages
 	}
 	before := len(messages)
-	if t.lane == rowLane {
-		messages = out.sender.Next(t.now, t.pace, &out.peer.scratch, messages)
-	} else if out.sender.HasLayer() {
-		messages = append(messages, out.sender.NextPiece(t.now, t.pace))
+	if turn.Lane == mux.RowLane {
+		messages = out.Sender.Next(turn.Now, turn.Pace, &out.Peer.scratch, messages)
+	} else if out.Sender.HasLayer() {
+		messages = append(messages, out.Sender.NextPiece(turn.Now, turn.Pace))
 	}
-	if c.partition.Rows.Damaged() {
-		c.repairIfDamaged(t.now)
+	if c.Partition.Rows.Damaged() {
+		c.RepairIfDamaged(turn.Now)
 		return messages[:before]
 	}
+	restored := c.Policy.Restored()
 	sentSome := len(messages) > before
-	if t.ping != 0 && (t.ping != out.answered || out.sender.HasNews(c.restored)) {
-		if progress := out.sender.Progress(t.pingArrived, c.restored); progress != nil {
-			out.answered, out.peer.promisedAge = t.ping, c.age(t.now, row.Version(progress.From+progress.Advance))
+	if turn.Ping != 0 && (turn.Ping != out.answered || out.Sender.HasNews(restored)) {
+		if progress := out.Sender.Progress(turn.PingArrived, restored); progress != nil {
+			out.answered = turn.Ping
+			promised := row.Version(progress.From + progress.Advance)
+			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
 		}
 	}
@@ -212,13 +215,26 @@ func (out *outbound) take(t turn, messages []*wire.Message) []*wire.Message {
 		out.address(message)
 	}
 	if len(messages) > before {
-		out.announce(t.now, messages[before])
+		out.announce(turn.Now, messages[before])
 	}
-	out.noteLateness(t.now)
-	if t.pace.Serving && c.restored {
-		out.sender.Join()
+	out.noteLateness(turn.Now)
+	if turn.Pace.Serving && restored {
+		out.Sender.Join()
 	}
-	more := sentSome && (!out.sender.Idle() || out.sender.Auditing())
-	out.peer.enqueue(out, more, out.sender.HasLayer())
+	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing())
+	out.stream.RequestTurns(more, out.Sender.HasLayer())
 	return messages
+}
+
+// noteLateness tells the connection how far a session across sites is behind. That needs no proof: a guessed
+// age counts. The steps end half way to the bound, so that partitions that are past it cannot push the others there.
+func (out *Outbound) noteLateness(now time.Duration) {
+	if out.Region == nil {
+		return
+	}
+	c := out.copy
+	step := max(1, (c.Bound()-c.Options.Target)/(2*mux.LateSteps))
+	late := now - c.Options.Target - out.Feed.LackedSince()
+	steps := min(max(late/step, 0), mux.LateSteps)
+	out.stream.SetLateness(int(steps), len(c.Regions) == 1)
 }

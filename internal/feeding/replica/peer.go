@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,71 +8,68 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// MaxFrame is the size of the largest frame.
-const MaxFrame = 2 << 20
+const (
+	// reportEvery is how often a node's status goes upstream.
+	reportEvery = time.Second
+	// MaxHostReport is the size of a host's largest report, which is a few lines of text.
+	// A relay's has some figures for each partition as well.
+	MaxHostReport        = 4 << 10
+	maxRelayReport       = 32 << 10
+	reportPartitionBytes = 32
+)
 
-// Peer is one connection to another node. Receive and Next may run at the
-// same time, but neither beside itself.
+// Peer is another node, for as long as one connection to it lasts.
 type Peer struct {
-	node   *Node
-	remote Identity
-	wake   func()
-	opened time.Duration
-	// Nothing is sent before quietUntil.
-	quietUntil time.Duration
-	// flappingUntil is when the breaks of earlier connections to the remote are forgiven.
-	flappingUntil time.Duration
-	closed        atomic.Bool
-	offer         atomic.Pointer[offer] // the remote's
-	senders       atomic.Uint32         // the remote's count of this site
-	heard         atomic.Int64          // when its last frame came
+	*mux.Conn
+	Remote Identity
+
+	node      *Node
+	direction Direction
+	closed    atomic.Bool
+	offer     atomic.Pointer[Offer] // the remote's
 	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
 	fed, subscribed atomic.Bool
 
-	decoder coding.Decoder // Receive's own
-	scratch feed.Scratch   // Next's own
-	credit  layerCredit    // Next's own
-	// promisedAge is Next's own: the proved age of the frontier in its last Progress. It sizes turns.
-	promisedAge time.Duration
-	catalogSent *catalog.Catalog // Next's own
+	// Only Receive uses this.
+	decoder coding.Decoder
+	// Only Next uses these.
+	scratch     feed.Scratch
+	catalogSent *catalog.Catalog
+	nextReport  time.Duration
 
 	mu sync.Mutex
-	// outbox is the small messages that go ahead of rows.
-	outbox   []*wire.Message
-	sessions []*outbound
-	// A lane's queue is in order of round, and round is that of its last turn.
-	queues [lanes][]*outbound
-	round  [lanes]uint64
-	// rate is the connection's share of its link, at the last call of Next.
-	rate float64
-
-	// ping is the last one received.
-	ping        uint64
-	pingArrived time.Duration
 	// report is the last one received.
 	report        []byte
 	reportArrived time.Duration
-
-	nextPing, nextReport time.Duration
-	offerSent            *offer
-	sendersSent          uint32
+	offerSent     *Offer
 }
 
 // Connect adds a peer. wake, which must not block, says that Next may have something to send.
 func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
-	p := &Peer{node: n, remote: remote, wake: wake, opened: now, nextPing: now, nextReport: now}
-	p.offer.Store(&offer{})
-	n.mu.Lock()
-	if n.isUnlisted(remote) {
-		p.quietUntil = now + notice
+	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now}
+	p.offer.Store(&Offer{})
+	options := mux.Options{
+		Name: remote.Name, Incarnation: remote.Incarnation,
+		Partitions: n.options.Partitions, Target: n.options.Target,
+		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions,
 	}
-	p.flappingUntil = n.breaks[remote.Name].flappingUntil
+	if remote.Role == Host {
+		options.Serving = true
+		options.MaxReport = MaxHostReport
+	}
+	p.Conn = mux.New(now, options, endpoint{p}, wake)
+	for _, hooks := range n.hooks.Peers {
+		if hooks.Connected != nil {
+			hooks.Connected(now, p)
+		}
+	}
+	n.mu.Lock()
 	// Newest first: of two connections to one node, the older is probably dead.
 	n.setPeers(append([]*Peer{p}, n.peers...))
 	n.mu.Unlock()
@@ -84,126 +79,121 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 
 // Close ends the peer's sessions. Call it when the connection breaks.
 func (p *Peer) Close() {
+	n := p.node
 	p.closed.Store(true)
-	p.node.mu.Lock()
-	p.node.setPeers(without(slices.Clone(p.node.peers), p))
-	p.noteBreak()
-	p.node.mu.Unlock()
-	for c := range p.node.held {
+	n.mu.Lock()
+	n.setPeers(without(slices.Clone(n.peers), p))
+	n.mu.Unlock()
+	for _, hooks := range n.hooks.Peers {
+		if hooks.Disconnected != nil {
+			hooks.Disconnected(p)
+		}
+	}
+	for c := range n.Copies {
 		c.disconnect(p)
 	}
 }
 
-func (p *Peer) local() bool { return p.remote.Site == p.node.options.Self.Site }
+// Closed reports whether the connection has broken.
+func (p *Peer) Closed() bool { return p.closed.Load() }
 
-func (p *Peer) offered() *offer { return p.offer.Load() }
+// Local reports whether the peer is in this node's site.
+func (p *Peer) Local() bool { return p.Remote.Site == p.node.options.Self.Site }
 
-func (p *Peer) silence(now time.Duration) time.Duration { return now - time.Duration(p.heard.Load()) }
+// Offered returns the peer's last offer, which is empty until it has made one.
+func (p *Peer) Offered() *Offer { return p.offer.Load() }
 
-// Receive takes in a frame. After an error, close the connection.
-func (p *Peer) Receive(now time.Duration, encoded []byte) error {
-	var frame wire.Frame
-	if err := p.decodeFrame(encoded, &frame); err != nil {
-		return fmt.Errorf("malformed frame from %s: %w", p.remote.Name, err)
+// tick wakes the connection if it has a ping or a header to send.
+func (p *Peer) tick(now time.Duration) {
+	p.Conn.Tick(now)
+	p.mu.Lock()
+	news := p.lacksRoutes()
+	p.mu.Unlock()
+	for _, hooks := range p.node.hooks.Peers {
+		if hooks.HasNews != nil && hooks.HasNews(p) {
+			news = true
+		}
 	}
-	if max(frame.Echo, frame.Backing.GetPing()) > p.pingAt(now) {
-		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", p.remote.Name)
+	if news {
+		p.Wake()
 	}
-	if err := p.receiveHeader(now, &frame); err != nil {
-		return err
+}
+
+// lacksRoutes reports whether the node's offer has changed in more than its ages. The peer's lock is held.
+func (p *Peer) lacksRoutes() bool {
+	return p.offerSent == nil || !p.offerSent.sameRoutes(p.node.offer.Load())
+}
+
+// offerToSend returns the node's offer if the peer needs it, or nil. New ages wait for
+// a ping: a packet of their own would cost an acknowledgement on a link that may be full.
+func (p *Peer) offerToSend(withPing bool) *wire.Offer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lacksAges := p.Remote.Role == Relay && p.offerSent != p.node.offer.Load()
+	if p.lacksRoutes() || withPing && lacksAges {
+		p.offerSent = p.node.offer.Load()
+		return p.offerSent.message()
+	}
+	return nil
+}
+
+// reportToSend returns the node's status report if that is due to go to this peer, or nil.
+func (p *Peer) reportToSend(now time.Duration) []byte {
+	if p.direction != Upstream || now < p.nextReport {
+		return nil
+	}
+	p.node.mu.Lock()
+	report := p.node.report
+	p.node.mu.Unlock()
+	if report != nil {
+		p.nextReport = now + reportEvery
+	}
+	return report
+}
+
+// endpoint is a peer as its connection sees it.
+type endpoint struct{ *Peer }
+
+func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
+	if frame.Ping != 0 {
+		frame.Report = p.reportToSend(turn.Now)
+	}
+	frame.Offer = p.offerToSend(frame.Ping != 0)
+	for _, hooks := range p.node.hooks.Peers {
+		if hooks.WriteHeader != nil {
+			hooks.WriteHeader(p.Peer, turn, frame)
+		}
+	}
+}
+
+func (p endpoint) WriteTrailer(frame *wire.Frame) { frame.Catalog = p.catalogToSend() }
+
+func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
+	if frame.Offer != nil {
+		p.offer.Store(offerFrom(frame.Offer))
+	}
+	if frame.Report != nil {
+		p.mu.Lock()
+		p.report, p.reportArrived = frame.Report, now
+		p.mu.Unlock()
 	}
 	if err := p.receiveCatalog(frame.Catalog); err != nil {
 		return err
 	}
-	p.receiveBacking(frame.Backing)
-	context := feed.Context{Now: now, PingSent: frontier.Never, Decoder: &p.decoder}
-	if frame.Echo != 0 {
-		context.PingSent = p.sentAt(frame.Echo)
+	for _, hooks := range p.node.hooks.Peers {
+		if hooks.ReadHeader != nil {
+			hooks.ReadHeader(now, p.Peer, frame)
+		}
 	}
+	context := feed.Context{Now: now, PingSent: pingSent, Decoder: &p.decoder}
 	for _, message := range frame.Messages {
 		if c := p.node.Copy(partition.ID(message.Partition)); c != nil {
-			c.handle(p, context, frame.Incarnation, message)
+			c.handle(p.Peer, context, frame.Incarnation, message)
 		} else if message.GetSubscribe() != nil {
 			refusal := endMessage()
 			refusal.Partition, refusal.Session = message.Partition, message.Session
-			p.post(refusal)
+			p.Post(refusal)
 		}
 	}
 	return nil
-}
-
-// pingAt returns the ping that stands for a time.
-func (p *Peer) pingAt(now time.Duration) uint64 {
-	return uint64(max(0, now-p.opened)/time.Microsecond) + 1
-}
-
-// sentAt is the inverse of pingAt.
-func (p *Peer) sentAt(ping uint64) time.Duration {
-	return p.opened + time.Duration(ping-1)*time.Microsecond
-}
-
-func (p *Peer) receiveHeader(now time.Duration, frame *wire.Frame) error {
-	p.heard.Store(int64(now))
-	if frame.Offer != nil {
-		p.offer.Store(offerFrom(frame.Offer))
-	}
-	if frame.Senders != 0 && p.remote.Role != Host {
-		p.senders.Store(frame.Senders)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.outbox) > p.outboxLimit() {
-		return errors.New(p.remote.Name + " asks faster than it reads the answers")
-	}
-	if frame.Report != nil {
-		p.report, p.reportArrived = frame.Report, now
-	}
-	if frame.Ping != 0 {
-		p.ping, p.pingArrived = frame.Ping, now
-		for _, out := range p.sessions {
-			p.enqueueLocked(out, rowLane) // each owes a Progress
-		}
-	}
-	return nil
-}
-
-// outboxLimit is several times what the sessions of a peer that follows the protocol can need.
-func (p *Peer) outboxLimit() int { return 1024 + 128*p.node.options.Partitions }
-
-func (p *Peer) post(message *wire.Message) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.outbox = append(p.outbox, message)
-	p.wake()
-}
-
-// postIfRoom is for messages that can be lost.
-func (p *Peer) postIfRoom(message *wire.Message) {
-	p.mu.Lock()
-	room := len(p.outbox) < 16+2*p.node.options.Partitions
-	p.mu.Unlock()
-	if room {
-		p.post(message)
-	}
-}
-
-// reportRate returns one partition's part of the bytes that the connection may send each second.
-func (p *Peer) reportRate() float64 {
-	p.mu.Lock()
-	rate := p.rate
-	p.mu.Unlock()
-	return rate / float64(max(1, p.offered().feeds.count()))
-}
-
-// setPeers replaces the list of peers. The node's lock is held.
-func (n *Node) setPeers(peers []*Peer) {
-	sites := map[string]bool{}
-	for _, p := range peers {
-		if !p.local() {
-			sites[p.remote.Site] = true
-		}
-	}
-	n.peers = peers
-	n.countSenders()
-	n.reach.Store(int32(len(sites)))
 }

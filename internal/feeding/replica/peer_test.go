@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"math"
@@ -8,7 +8,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -23,21 +28,33 @@ var (
 
 // pair is an origin that feeds a relay.
 type pair struct {
-	now               time.Duration
-	origin, relay     *Node
-	toRelay, toOrigin *Peer
+	now    time.Duration
+	origin *exporter.Node
+	relay  *importer.Node
+	// route is how the relay chooses a site.
+	route             func(partition.ID, route.View) route.Choice
+	toRelay, toOrigin *replica.Peer
 	// forged: an end has been given a frame that the other never sent, so either may rightly hang up.
 	forged bool
 }
 
-func newPair(t testing.TB) *pair {
-	options := Options{Partitions: 2, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, FeedMemory: 1 << 20}
+func pairRelays(partition.ID) []string { return []string{"relay", "sibling"} }
+
+// newPair lets a test change the origin's options.
+func newPair(t testing.TB, changes ...func(*replica.Options)) *pair {
+	options := replica.Options{Partitions: 2, Target: time.Minute, Bound: 2 * time.Minute, Delta: true, FeedMemory: 1 << 20}
 	origin, relay := options, options
-	origin.Self, origin.Regions = Identity{Name: "origin", Site: "home", Role: Origin, Incarnation: 1}, []string{"east", "west"}
-	relay.Self = Identity{Name: "relay", Site: "east", Role: Relay, Incarnation: 2}
-	relay.Relays = func(partition.ID) []string { return []string{"relay", "sibling"} }
-	relay.Route = func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} }
-	p := &pair{origin: New(origin), relay: New(relay)}
+	origin.Self = replica.Identity{Name: "origin", Site: "home", Role: replica.Origin, Incarnation: 1}
+	relay.Self = replica.Identity{Name: "relay", Site: "east", Role: replica.Relay, Incarnation: 2}
+	for _, change := range changes {
+		change(&origin)
+	}
+	p := &pair{route: func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} }}
+	p.origin = exporter.New(exporter.Options{Options: origin, Regions: []string{"east", "west"}})
+	p.relay = importer.New(importer.Options{
+		Options: relay, Relays: pairRelays,
+		Route: func(id partition.ID, view route.View) route.Choice { return p.route(id, view) },
+	})
 	t.Cleanup(func() { p.origin.Close(); p.relay.Close() })
 	p.origin.Hold(0, 0).SetLeading(true)
 	p.relay.Hold(0, 0)
@@ -51,7 +68,7 @@ func (p *pair) run(t testing.TB, seconds int, tap func(frame []byte) []byte) {
 		p.now += time.Second / 4
 		p.origin.Tick(p.now)
 		p.relay.Tick(p.now)
-		for _, ends := range [][2]*Peer{{p.toRelay, p.toOrigin}, {p.toOrigin, p.toRelay}} {
+		for _, ends := range [][2]*replica.Peer{{p.toRelay, p.toOrigin}, {p.toOrigin, p.toRelay}} {
 			if err := ends[1].Receive(p.now, tap(ends[0].Next(p.now, nil, math.Inf(1)))); err != nil && !(p.forged && strings.Contains(err.Error(), "echoes a ping")) {
 				t.Fatal(err)
 			}
@@ -61,8 +78,16 @@ func (p *pair) run(t testing.TB, seconds int, tap func(frame []byte) []byte) {
 
 func (p *pair) publish(version row.Version) {
 	value := []byte{byte(version), 0, 0, 0}
-	p.origin.Copy(0).Commit(p.now, version, []Write{{Table: items, Key: 1, Value: value}, {Table: items, Key: 2}, {Table: layers, Key: 3, Value: value}})
+	p.origin.Copy(0).Commit(p.now, version, []exporter.Write{{Table: items, Key: 1, Value: value}, {Table: items, Key: 2}, {Table: layers, Key: 3, Value: value}})
 	p.origin.Copy(0).Confirm(version, p.now)
+}
+
+// fill puts rows straight into a relay's or host's copy, as if a sender had fed them.
+func fill(c *serving.Copy, version row.Version, writes []exporter.Write) {
+	for _, write := range writes {
+		c.Partition.Merge(c.Partition.Rows.Table(write.Table), row.Row{Key: write.Key, Version: version, Value: write.Value}, feed.Arrival{})
+	}
+	c.Partition.Rows.Advance(version)
 }
 
 func untouched(frame []byte) []byte { return frame }

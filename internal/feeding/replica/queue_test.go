@@ -1,20 +1,22 @@
-package replica
+package replica_test
 
 import (
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 	wide := row.NewTable("wide", row.FP32, 64)
-	writes := make([]Write, 9000)
+	writes := make([]exporter.Write, 9000)
 	noise := rand.NewChaCha8([32]byte{})
 	for i := range writes {
-		writes[i] = Write{Table: wide, Key: wide.Key(uint64(i)), Value: make([]byte, wide.Width())}
+		writes[i] = exporter.Write{Table: wide, Key: wide.Key(uint64(i)), Value: make([]byte, wide.Width())}
 		_, _ = noise.Read(writes[i].Value)
 	}
 	for _, each := range []struct {
@@ -26,8 +28,8 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		{[2]time.Duration{80 * time.Second, 0}, 6, 64, 5},
 		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4, 16},
 	} {
-		p := newPair(t)
-		p.origin.memory.Fixed, p.now = 1<<30, 2*time.Hour
+		p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
+		p.now = 2 * time.Hour
 		for id, age := range each.ages {
 			p.relay.Hold(0, partition.ID(id))
 			c := p.origin.Hold(0, partition.ID(id))
@@ -44,8 +46,8 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		if got := p.toRelay.Weight(); got != 2 {
 			t.Errorf("with rows waiting for %v, the region claims %d of a budget that another needs too", each.ages, got)
 		}
-		for c := range p.origin.held {
-			c.removeRegion(c.region("west"))
+		for c := range p.origin.Copies {
+			c.RemoveRegion(c.Region("west"))
 		}
 		if p.run(t, 2, untouched); p.toRelay.Weight() < each.weight || p.toRelay.Weight() > 2*each.weight-2 {
 			t.Errorf("with rows waiting for %v, the only region claims %d", each.ages, p.toRelay.Weight())

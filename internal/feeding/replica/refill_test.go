@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
@@ -7,26 +7,30 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 func TestAHostCanMakeARelayHoldLittleMoreThanThePartition(t *testing.T) {
+	const spareBytes = 1 << 20 // what a relay takes beyond the size of the partition
 	wide := row.NewTable("wide", row.FP32, 256)
 	for reason, table := range map[string]row.Table{"more than the partition holds": wide, "not known upstream": row.NewTable("other", row.FP32, 256)} {
 		p, logged := newPair(t), new(bytes.Buffer)
-		p.relay.Copy(0).log = slog.New(slog.NewTextHandler(logged, nil))
-		p.origin.Copy(0).Commit(p.now, 1, []Write{{Table: wide, Key: 1, Value: make([]byte, wide.Width())}})
+		p.relay.Copy(0).Log = slog.New(slog.NewTextHandler(logged, nil))
+		p.origin.Copy(0).Commit(p.now, 1, []exporter.Write{{Table: wide, Key: 1, Value: make([]byte, wide.Width())}})
 
-		options := p.relay.options
-		options.Self = Identity{Name: "host", Site: "east", Role: Host, Incarnation: 3}
-		host := New(options)
+		options := p.relay.Options()
+		options.Self = replica.Identity{Name: "host", Site: "east", Role: replica.Host, Incarnation: 3}
+		host := serving.NewHost(serving.HostOptions{Options: options, Relays: pairRelays})
 		t.Cleanup(host.Close)
-		var madeUp []Write
+		var madeUp []exporter.Write
 		for id := range uint64(8 * spareBytes / table.Width()) {
-			madeUp = append(madeUp, Write{Table: table, Key: table.Key(id), Value: make([]byte, table.Width())})
+			madeUp = append(madeUp, exporter.Write{Table: table, Key: table.Key(id), Value: make([]byte, table.Width())})
 		}
-		host.Hold(p.now, 0).Commit(p.now, 2, madeUp)
-		toHost, toRelay := p.relay.Connect(p.now, options.Self, func() {}), host.Connect(p.now, p.relay.options.Self, func() {})
+		fill(host.Hold(p.now, 0), 2, madeUp)
+		toHost, toRelay := p.relay.Connect(p.now, options.Self, func() {}), host.Connect(p.now, p.relay.Options().Self, func() {})
 
 		sent := 0
 		p.run(t, 60, func(frame []byte) []byte {

@@ -8,86 +8,83 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// regionFeed is the feed to another site. A row crosses once, so it has at
-// most one session, to whichever of that region's relays imports.
-type regionFeed struct {
-	site    string
-	feed    *feed.Feed
-	session *outbound
+// Reconnection is how long timeouts and elections can keep a sound link between sites out of use, however short the target.
+const Reconnection = 6 * time.Second
 
-	// On an origin: the frontier in the leader's last note, and whether to write another.
-	noted   row.Version
-	noteDue bool
-	// trackedFrom: the feed has seen every change above this version.
-	trackedFrom row.Version
-	// fed is when it last had a session, here or on the leader.
-	fed time.Duration
-	// detoured is whether another region feeds it.
-	detoured steady[bool]
+// RegionFeed is the feed to another site. It outlives its sessions, and so keeps its bases and deadlines through a cut.
+// A row crosses once, so it has at most one session, to whichever of that region's relays imports.
+type RegionFeed struct {
+	Site    string
+	Feed    *feed.Feed
+	Session *Outbound
+	// LastFed is when the feed was last in use, if the policy keeps track of that.
+	LastFed time.Duration
 
-	// On a relay: how long to keep the feed without a session, and when that runs out.
-	keep    tenths
+	// keep is how long the feed is worth keeping since its last session ended. ExpireRegions turns that into expires.
+	keep    retention
 	expires time.Duration
 }
 
-// tenths is a time, counted in tenths of the staleness target.
-type tenths int
-
-func (t tenths) of(target time.Duration) time.Duration { return target / 10 * time.Duration(t) }
+// retention is a time, counted in tenths of the staleness target.
+type retention int
 
 const (
 	// keepForSibling covers the moment in which a region's relays change places.
-	keepForSibling tenths = 1
+	keepForSibling retention = 1
 	// keepThroughCut keeps the bases that a returning region will need.
-	keepThroughCut tenths = 60
+	keepThroughCut retention = 60
 )
 
-func (c *contents) region(site string) *regionFeed {
-	return first(c.regions, func(region *regionFeed) bool { return region.site == site })
+// Region returns the feed to a site, or nil.
+func (c *Contents) Region(site string) *RegionFeed {
+	return first(c.Regions, func(region *RegionFeed) bool { return region.Site == site })
 }
 
-func (c *contents) addRegion(site string, node *Options) *regionFeed {
-	options := feed.Options{Policy: node.Policy, Delta: node.Delta, Noted: node.Self.Role == Origin}
-	region := &regionFeed{site: site, feed: c.partition.NewFeed(options)}
-	c.regions = append(c.regions, region)
+// AddRegion starts a feed to a site that is believed to lack nothing.
+func (c *Contents) AddRegion(site string) *RegionFeed {
+	region := &RegionFeed{Site: site, Feed: c.Partition.NewFeed(c.regionOptions)}
+	c.Regions = append(c.Regions, region)
 	return region
 }
 
-// regionFor returns the feed to a site that has reached a frontier. If there
+// RegionFor returns the feed to a site that has reached a frontier. If there
 // is none, another region has probably been feeding that site, so the new feed
 // starts from the belief that is nearest to it.
-func (c *Copy) regionFor(site string, frontier row.Version) *regionFeed {
-	if region := c.region(site); region != nil {
+func (c *Copy) RegionFor(site string, frontier row.Version) *RegionFeed {
+	if region := c.Region(site); region != nil {
 		return region
 	}
 	distance := func(other row.Version) row.Version { return max(other, frontier) - min(other, frontier) }
-	var nearest *regionFeed
-	best := distance(c.partition.Rows.Frontier)
-	for _, other := range c.regions {
-		if d := distance(other.feed.Frontier()); d < best || d == best && nearest != nil && other.fed > nearest.fed {
+	var nearest *RegionFeed
+	best := distance(c.Partition.Rows.Frontier)
+	for _, other := range c.Regions {
+		if d := distance(other.Feed.Frontier()); d < best || d == best && nearest != nil && other.LastFed > nearest.LastFed {
 			nearest, best = other, d
 		}
 	}
-	region := c.addRegion(site, c.options)
+	region := c.AddRegion(site)
 	if nearest != nil {
-		region.feed.Imitate(nearest.feed)
+		region.Feed.Imitate(nearest.Feed)
 	}
 	return region
 }
 
-func (c *contents) removeRegion(region *regionFeed) {
-	region.feed.Close()
-	c.regions = without(c.regions, region)
+// RemoveRegion frees a feed that has no session.
+func (c *Contents) RemoveRegion(region *RegionFeed) {
+	region.Feed.Close()
+	c.Regions = without(c.Regions, region)
 }
 
-func (c *Copy) expireRegions(now time.Duration) {
-	for _, region := range slices.Clone(c.regions) {
+// ExpireRegions removes the feeds that have been without a session for longer than they are worth keeping.
+func (c *Copy) ExpireRegions(now time.Duration) {
+	for _, region := range slices.Clone(c.Regions) {
 		switch {
-		case region.session != nil:
+		case region.Session != nil:
 		case region.keep > 0:
-			region.keep, region.expires = 0, now+region.keep.of(c.options.Target)
+			region.expires = now + c.Options.Target/10*time.Duration(region.keep)
+			region.keep = 0
 		case now >= region.expires:
-			c.removeRegion(region)
+			c.RemoveRegion(region)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -14,29 +13,27 @@ import (
 
 // Damaged reports whether the copy has found damage in its memory that is not yet repaired.
 func (c *Copy) Damaged() bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.partition.Rows.Damaged()
+	c.RLock()
+	defer c.RUnlock()
+	return c.Partition.Rows.Damaged()
 }
 
-// repairIfDamaged must follow all that reads rows for a session, before the lock is released.
-func (c *Copy) repairIfDamaged(now time.Duration) {
-	if !c.partition.Rows.Damaged() {
+// RepairIfDamaged must follow all that reads rows for a session, before the lock is released.
+func (c *Copy) RepairIfDamaged(now time.Duration) {
+	if !c.Partition.Rows.Damaged() {
 		return
 	}
-	c.endOutbound()
-	if c.options.Self.Role == Origin {
-		return
-	}
-	for _, in := range slices.Clone(c.inbound) {
-		c.unsubscribe(in)
-	}
-	rows := c.partition.DiscardDamaged()
-	c.log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
-	c.node.incidents.noteRepair(now)
-	// A discarded row may have been served or fed, so the copy must prove again that it will not go backward.
-	c.started, c.restored, c.repairing, c.synced = now, false, true, nil
-	c.durable = 0
+	c.EndOutbound()
+	c.Policy.HandleDamage(now)
+}
+
+// DiscardDamage drops the damaged rows and the frontier, and ends the sessions that rested on them.
+func (c *Copy) DiscardDamage(now time.Duration) {
+	c.unsubscribeFromAll()
+	rows := c.Partition.DiscardDamaged()
+	c.Log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
+	c.Node.incidents.noteRepair(now)
+	c.upkeep.durable = 0
 }
 
 // ceilingDelay is how much later than a sample of the ceiling a mark must be to refute it. It
@@ -55,11 +52,11 @@ type ceilingSample struct {
 	at       time.Duration
 }
 
-// checkCeiling holds the ceiling to the origin's own word. The ceiling follows the rows that
+// CheckCeiling holds the ceiling to the origin's own word. The ceiling follows the rows that
 // senders pass, so a bit that flips in a row on its way between two stores raises it too. But what
 // the copy held at some time had been published by then, and so cannot be above a later mark.
-func (c *Copy) checkCeiling(now time.Duration) {
-	rows, timeline, sample := c.partition.Rows, c.partition.Timeline, &c.sampledCeiling
+func (c *Copy) CheckCeiling(now time.Duration) {
+	rows, timeline, sample := c.Partition.Rows, c.Partition.Timeline, &c.upkeep.sampledCeiling
 	switch {
 	case sample.version == 0:
 		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
@@ -68,7 +65,7 @@ func (c *Copy) checkCeiling(now time.Duration) {
 	case len(timeline.After(sample.at+ceilingDelay)) > 0:
 		if sample.frontier > timeline.Newest() {
 			// No flipped row moves a frontier. The origin has lost these rows, and has issued nothing since, so no term shows it yet.
-			c.node.incidents.noteLostLog(now)
+			c.Node.incidents.noteLostLog(now)
 		} else if sample.version > timeline.Newest() {
 			// Sound rows that have arrived since the last mark go too, and are fetched again.
 			rows.LowerCeiling(timeline.Newest())

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -20,7 +22,7 @@ const highBit = 1 << 60
 func fedPair(t *testing.T) *pair {
 	p := newPair(t)
 	p.publish(5)
-	p.origin.Copy(0).Commit(p.now, 9, []Write{{Table: items, Key: 4, Value: []byte{9, 0, 0, 0}}})
+	p.origin.Copy(0).Commit(p.now, 9, []exporter.Write{{Table: items, Key: 4, Value: []byte{9, 0, 0, 0}}})
 	p.runConfirmed(t, 5)
 	return p
 }
@@ -34,7 +36,7 @@ func (p *pair) runConfirmed(t *testing.T, seconds int) {
 }
 
 func (p *pair) plant(version row.Version) {
-	table := p.relay.Copy(0).partition.Rows.Table(items)
+	table := p.relay.Copy(0).Partition.Rows.Table(items)
 	slot, _ := table.Find(1)
 	table.Set(slot, version, table.Row(slot).Value)
 }
@@ -59,8 +61,8 @@ func TestAVersionAboveTheCeilingIsRefusedAndFetchedAgain(t *testing.T) {
 	if _, err := relay.Save(new(bytes.Buffer)); err == nil {
 		t.Error("it was saved")
 	}
-	var refusal *NotReady
-	if err := relay.Ready(p.now); !errors.As(err, &refusal) || refusal.Reason != Repairing {
+	var refusal *serving.NotReady
+	if err := relay.Ready(p.now); !errors.As(err, &refusal) || refusal.Reason != serving.Repairing {
 		t.Errorf("the copy says: %v", err)
 	}
 	p.runConfirmed(t, 5)
@@ -70,7 +72,7 @@ func TestAVersionAboveTheCeilingIsRefusedAndFetchedAgain(t *testing.T) {
 func TestACeilingThatRoseWithAFalseVersionIsCorrectedByTheOriginsMarks(t *testing.T) {
 	p := fedPair(t)
 	p.plant(5 | highBit)
-	p.relay.Copy(0).partition.Rows.RaiseCeiling(5 | highBit)
+	p.relay.Copy(0).Partition.Rows.RaiseCeiling(5 | highBit)
 	p.runConfirmed(t, 20)
 	p.expectMended(t)
 }
@@ -115,11 +117,11 @@ func TestALateTickRaisesNoFalseAlarm(t *testing.T) {
 		}
 	}
 	began := p.now
-	for p.now < began+2*ceilingDelay {
+	for p.now < began+10*time.Second { // twice as long as a sample of the ceiling waits for a mark
 		p.origin.Copy(0).Confirm(9, p.now)
 		exchange()
 	}
-	p.origin.Copy(0).Commit(p.now, 10, []Write{{Table: items, Key: 4, Value: []byte{10, 0, 0, 0}}})
+	p.origin.Copy(0).Commit(p.now, 10, []exporter.Write{{Table: items, Key: 4, Value: []byte{10, 0, 0, 0}}})
 	exchange() // the row comes ahead of its mark, as rows do
 	p.relay.Tick(began)
 	p.relay.Tick(p.now)

@@ -1,16 +1,24 @@
-package replica
+package replica_test
 
 import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/share"
 )
 
+func newOrigin() *exporter.Node {
+	self := replica.Identity{Name: "origin", Site: "training", Role: replica.Origin}
+	return exporter.New(exporter.Options{Options: replica.Options{Self: self, Partitions: 1, Target: time.Minute}})
+}
+
 func TestANodeMakesRoomForASenderThatOnlyItsPeerKnows(t *testing.T) {
-	start := func(name, site string, role Role, relays ...string) *Node {
-		n := New(Options{Self: Identity{Name: name, Site: site, Role: role}, Partitions: 1, Target: time.Minute})
-		n.SetSenders(map[string][]string{"training": {"origin"}, "east": relays})
-		return n
+	lists := func(relays ...string) map[string][]string {
+		return map[string][]string{"training": {"origin"}, "east": relays}
 	}
 	for story, c := range map[string]struct {
 		listed    []string // by the origin
@@ -24,34 +32,38 @@ func TestANodeMakesRoomForASenderThatOnlyItsPeerKnows(t *testing.T) {
 		"c takes b's place":               {[]string{"a", "c"}, true, 2},
 		"a is to go, but still runs":      {[]string{"b", "c"}, true, 3},
 	} {
-		origin, a := start("origin", "training", Origin, c.listed...), start("a", "east", Relay, "a", "b")
-		down, up := origin.Connect(0, a.options.Self, func() {}), a.Connect(0, origin.options.Self, func() {})
+		origin, a := newOrigin(), importer.New(importer.Options{
+			Options: replica.Options{Self: replica.Identity{Name: "a", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
+		})
+		origin.Senders.Set(lists(c.listed...))
+		a.Senders.Set(lists("a", "b"))
+		down, up := origin.Connect(0, a.Options().Self, func() {}), a.Connect(0, origin.Options().Self, func() {})
 		if c.connected {
-			origin.Connect(0, Identity{Name: "c", Site: "east", Role: Relay}, func() {})
+			origin.Connect(0, replica.Identity{Name: "c", Site: "east", Role: replica.Relay}, func() {})
 		}
-		origin.Connect(0, Identity{Name: "host", Site: "east", Role: Host}, func() {})
-		if err := up.Receive(notice, down.Next(notice, nil, math.Inf(1))); err != nil || a.Senders() != c.want {
-			t.Errorf("%s: a counts %d relays, want %d (%v)", story, a.Senders(), c.want, err)
+		origin.Connect(0, replica.Identity{Name: "host", Site: "east", Role: replica.Host}, func() {})
+		if err := up.Receive(share.Notice, down.Next(share.Notice, nil, math.Inf(1))); err != nil || a.Senders.Count() != c.want {
+			t.Errorf("%s: a counts %d relays, want %d (%v)", story, a.Senders.Count(), c.want, err)
 		}
-		if up.Close(); a.Senders() != 2 {
-			t.Errorf("%s: with no peer a counts %d relays, and lists 2", story, a.Senders())
+		if up.Close(); a.Senders.Count() != 2 {
+			t.Errorf("%s: with no peer a counts %d relays, and lists 2", story, a.Senders.Count())
 		}
 	}
 }
 
 func TestAnUnlistedRelayWaitsWhileTheOthersAreTold(t *testing.T) {
-	origin := New(Options{Self: Identity{Name: "origin", Site: "training", Role: Origin}, Partitions: 1, Target: time.Minute})
-	origin.SetSenders(map[string][]string{"east": {"a", "b"}})
+	origin := newOrigin()
+	origin.Senders.Set(map[string][]string{"east": {"a", "b"}})
 	woken := false
-	listed := origin.Connect(0, Identity{Name: "a", Site: "east", Role: Relay}, func() { woken = true })
+	listed := origin.Connect(0, replica.Identity{Name: "a", Site: "east", Role: replica.Relay}, func() { woken = true })
 	listed.Next(0, nil, math.Inf(1))
 
 	woken = false
-	unlisted := origin.Connect(0, Identity{Name: "c", Site: "east", Role: Relay}, func() {})
+	unlisted := origin.Connect(0, replica.Identity{Name: "c", Site: "east", Role: replica.Relay}, func() {})
 	if origin.Tick(0); !woken || len(listed.Next(0, nil, math.Inf(1))) == 0 {
 		t.Error("the listed relay was not told at once")
 	}
-	if len(unlisted.Next(notice-1, nil, math.Inf(1))) > 0 || len(unlisted.Next(notice, nil, math.Inf(1))) == 0 {
-		t.Errorf("the unlisted relay should first be spoken to after %v", notice)
+	if len(unlisted.Next(share.Notice-1, nil, math.Inf(1))) > 0 || len(unlisted.Next(share.Notice, nil, math.Inf(1))) == 0 {
+		t.Errorf("the unlisted relay should first be spoken to after %v", share.Notice)
 	}
 }

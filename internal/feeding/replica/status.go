@@ -60,14 +60,14 @@ type PeerStatus struct {
 // Status describes the node.
 func (n *Node) Status(now time.Duration) Status {
 	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
-	for c := range n.held {
+	for c := range n.Copies {
 		held := c.Status(now)
 		status.Copies = append(status.Copies, held)
 		status.BaseBytes += held.BaseBytes
 	}
-	for _, p := range n.connected() {
+	for _, p := range n.Peers() {
 		p.mu.Lock()
-		status.Peers = append(status.Peers, PeerStatus{Identity: p.remote, Report: p.report, ReportAge: max(0, now-p.reportArrived)})
+		status.Peers = append(status.Peers, PeerStatus{Identity: p.Remote, Report: p.report, ReportAge: max(0, now-p.reportArrived)})
 		p.mu.Unlock()
 	}
 	return status
@@ -75,29 +75,24 @@ func (n *Node) Status(now time.Duration) Status {
 
 // Status describes the copy.
 func (c *Copy) Status(now time.Duration) CopyStatus {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	frontier := c.partition.Rows.Frontier
+	c.RLock()
+	defer c.RUnlock()
+	frontier := c.Partition.Rows.Frontier
 	status := CopyStatus{
-		Partition: c.id, Frontier: frontier, Age: c.age(now, frontier),
-		Leading: c.leading, Audits: c.audits, Mended: c.partition.Mended, BaseBytes: c.partition.BaseBytes(),
+		Partition: c.ID, Frontier: frontier, Age: c.Age(now),
+		Audits: c.audits, Mended: c.Partition.Mended, BaseBytes: c.Partition.BaseBytes(),
 	}
-	status.Rows, status.Tombstones, status.Bytes = c.partition.Rows.Size()
-	if c.options.Self.Role != Origin {
-		status.NotReady = c.ready(now)
-	}
-	if c.importing {
-		status.ImportsFrom = c.route.value
-	}
-	for _, out := range c.outbound {
-		each := feedStatus(out.peer.remote.Site, out.sender.Feed())
-		each.Receiver, each.Comparing, each.Auditing = out.peer.remote.Name, out.sender.Comparing(), out.sender.Auditing()
-		each.OverdueRows = out.sender.Feed().BacklogBelow(max(c.partition.Timeline.VersionAt(now-c.options.Target), 1))
+	status.Rows, status.Tombstones, status.Bytes = c.Partition.Rows.Size()
+	c.Policy.Describe(now, &status)
+	for _, out := range c.Outbound {
+		each := feedStatus(out.Peer.Remote.Site, out.Sender.Feed())
+		each.Receiver, each.Comparing, each.Auditing = out.Peer.Remote.Name, out.Sender.Comparing(), out.Sender.Auditing()
+		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
 		status.Feeds = append(status.Feeds, each)
 	}
-	for _, region := range c.regions {
-		if region.session == nil {
-			status.Feeds = append(status.Feeds, feedStatus(region.site, region.feed))
+	for _, region := range c.Regions {
+		if region.Session == nil {
+			status.Feeds = append(status.Feeds, feedStatus(region.Site, region.Feed))
 		}
 	}
 	return status

@@ -28,19 +28,19 @@ type upkeep struct {
 
 // Saved says that the last image, which had this frontier, is durable.
 func (c *Copy) Saved(frontier row.Version) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.Lock()
+	defer c.Unlock()
 	// A repair may have taken the frontier back since the image was written.
-	c.durable, c.saved = min(frontier, c.partition.Rows.Frontier), c.saving
+	c.upkeep.durable, c.upkeep.saved = min(frontier, c.Partition.Rows.Frontier), c.upkeep.saving
 }
 
 // Unsaved returns the bytes written since the last durable image, and the bytes held.
 func (c *Copy) Unsaved() (changed, held int64) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	_, tombstones, held := c.partition.Rows.Size()
-	changed = c.partition.Changed - c.saved
-	if tombstones > 0 && c.partition.Rows.Frontier > c.durable {
+	c.RLock()
+	defer c.RUnlock()
+	_, tombstones, held := c.Partition.Rows.Size()
+	changed = c.Partition.Changed - c.upkeep.saved
+	if tombstones > 0 && c.Partition.Rows.Frontier > c.upkeep.durable {
 		changed = max(changed, 1) // a tombstone may be waiting for the frontier alone to be saved
 	}
 	return changed, held
@@ -48,9 +48,9 @@ func (c *Copy) Unsaved() (changed, held int64) {
 
 func (c *Copy) settle(now time.Duration) {
 	const settlesPerTarget = 50
-	if now >= c.nextSettle {
-		c.nextSettle = now + c.options.Target/settlesPerTarget
-		c.partition.Settle(c.partition.Timeline.VersionAt(now - c.options.Target))
+	if now >= c.upkeep.nextSettle {
+		c.upkeep.nextSettle = now + c.Options.Target/settlesPerTarget
+		c.Partition.Settle(c.Partition.Timeline.VersionAt(now - c.Options.Target))
 	}
 }
 
@@ -60,27 +60,27 @@ const sweptRows = 8 << 10
 // sweepTombstones drops those that are durable and two bounds old. A receiver
 // that still lacks one is then long past serving, and can afford to compare all its rows.
 func (c *Copy) sweepTombstones(now time.Duration) {
-	if now < c.nextSweep {
+	if now < c.upkeep.nextSweep {
 		return
 	}
-	upTo := min(c.durable, c.versionOlderThan(now, 2*c.bound()))
-	table, keys := c.sweep.Next(c.partition.Rows, sweptRows, func(table *rowset.Table) bool { return upTo > 0 && table.Tombstones() > 0 })
+	upTo := min(c.upkeep.durable, c.versionOlderThan(now, 2*c.Bound()))
+	table, keys := c.upkeep.sweep.Next(c.Partition.Rows, sweptRows, func(table *rowset.Table) bool { return upTo > 0 && table.Tombstones() > 0 })
 	if table == nil {
-		c.nextSweep = now + c.options.Target/2
+		c.upkeep.nextSweep = now + c.Options.Target/2
 		return
 	}
-	c.partition.DropTombstones(table, keys, upTo)
+	c.Partition.DropTombstones(table, keys, upTo)
 	c.endOutrun()
 }
 
 // versionOlderThan returns a version that was published at least some time ago.
 // The timeline cannot date the last one of an idle trainer, whose mark is always new.
 func (c *Copy) versionOlderThan(now, age time.Duration) row.Version {
-	if frontier := c.partition.Rows.Frontier; frontier != c.still {
-		c.still, c.stillSince = frontier, now
+	if frontier := c.Partition.Rows.Frontier; frontier != c.upkeep.still {
+		c.upkeep.still, c.upkeep.stillSince = frontier, now
 	}
-	if now-c.stillSince >= age {
-		return c.still
+	if now-c.upkeep.stillSince >= age {
+		return c.upkeep.still
 	}
-	return c.partition.Timeline.VersionAt(now - age)
+	return c.Partition.Timeline.VersionAt(now - age)
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -225,7 +226,7 @@ func TestAConnectionEndsWhenSilentReplacedOrMalformed(t *testing.T) {
 	for reason, provoke := range map[string]func(*end, net.Conn){
 		"nothing heard":   func(*end, net.Conn) {},
 		"connected again": func(e *end, _ net.Conn) { greet(t, e, "eu") },
-		"malformed frame": func(_ *end, c net.Conn) { must(c.Write(binary.AppendUvarint(nil, replica.MaxFrame+1))) },
+		"malformed frame": func(_ *end, c net.Conn) { must(c.Write(binary.AppendUvarint(nil, mux.MaxFrame+1))) },
 	} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
@@ -112,8 +113,8 @@ func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
 		if err != nil {
 			return err
 		}
-		if length == 0 || length > replica.MaxFrame {
-			return fmt.Errorf("malformed frame: its length is %d, outside 1 to %d", length, replica.MaxFrame)
+		if length == 0 || length > mux.MaxFrame {
+			return fmt.Errorf("malformed frame: its length is %d, outside 1 to %d", length, mux.MaxFrame)
 		}
 		frame = slices.Grow(frame[:0], int(length))[:length]
 		if _, err := io.ReadFull(reader, frame); err != nil {

@@ -1,7 +1,6 @@
 package config
 
 import (
-	cryptorand "crypto/rand"
 	"math/rand/v2"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -9,8 +8,6 @@ import (
 
 // Replica returns the options that origin nodes and relays have in common, for a new incarnation of one.
 func (c *Config) Replica(role replica.Role, site string, node Node) replica.Options {
-	var secret [32]byte
-	_, _ = cryptorand.Read(secret[:]) // it never fails
 	return replica.Options{
 		Self: replica.Identity{
 			Cluster: c.Fingerprint(), Name: node.Name, Site: site, Address: node.Address,
@@ -23,8 +20,5 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		TopK:       c.Feeds.TopK,
 		Delta:      c.Feeds.Delta,
 		FeedMemory: c.Feeds.Memory,
-		NoRefill:   c.Feeds.NoRefill,
-		Secret:     secret,
-		Inherits:   c.Inherits(),
 	}
 }

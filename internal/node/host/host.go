@@ -23,6 +23,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -88,7 +89,7 @@ type shard struct {
 	*regional.Node
 	chores *chore.Pacer
 	// copies is indexed by partition, and nil outside the shard.
-	copies  []*replica.Copy
+	copies  []*serving.Copy
 	holds   []partition.ID
 	batches sync.Pool
 	// described has the tables that a relay named when the host joined.
@@ -209,20 +210,22 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 	}
 	holds, chores := h.options.Shard.Partitions(partitions), chore.NewPacer(cluster.Target.AsDuration())
 	node, err := regional.Open(regional.Options{
-		Replica: replica.Options{
-			Self: replica.Identity{
-				Cluster: cluster.Fingerprint, Name: h.name, Site: h.options.Region, Address: h.address,
-				Role: replica.Host, Incarnation: rand.Uint64(),
+		Replica: serving.NewHost(serving.HostOptions{
+			Options: replica.Options{
+				Self: replica.Identity{
+					Cluster: cluster.Fingerprint, Name: h.name, Site: h.options.Region, Address: h.address,
+					Role: replica.Host, Incarnation: rand.Uint64(),
+				},
+				Partitions: partitions,
+				Target:     cluster.Target.AsDuration(),
+				Bound:      cluster.Bound.AsDuration(),
+				Log:        h.options.Log,
 			},
-			Partitions: partitions,
-			Target:     cluster.Target.AsDuration(),
-			Bound:      cluster.Bound.AsDuration(),
 			Relays: func(p partition.ID) []string {
 				pair := p.Relays(groups, len(cluster.Relays))
 				return []string{cluster.Relays[pair[0]].Name, cluster.Relays[pair[1]].Name}
 			},
-			Log: h.options.Log,
-		},
+		}),
 		Holds:  holds,
 		Folder: h.folder,
 		// The name is left out: it often follows an address that a restart changes.
@@ -238,7 +241,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 		return nil, err
 	}
 	node.Exchange.SetPeers(relaysOf(cluster, holds))
-	held := &shard{Node: node, copies: make([]*replica.Copy, partitions), holds: holds, chores: chores}
+	held := &shard{Node: node, copies: make([]*serving.Copy, partitions), holds: holds, chores: chores}
 	held.described = &catalog.Catalog{Tables: map[string]row.Table{}}
 	for _, table := range cluster.Tables {
 		held.described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))

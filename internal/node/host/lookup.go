@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -89,7 +89,7 @@ func (h *host) refuse(reason error) error {
 		return reason
 	}
 	detail := &freshetv1.NotReady{Host: h.name, Reason: reason.Error()}
-	if notReady, ok := errors.AsType[*replica.NotReady](reason); ok {
+	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
 		detail.Partition, detail.Age = uint32(notReady.Partition), durationpb.New(max(notReady.Age, 0))
 	}
 	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", h.name, reason).WithDetails(detail)
@@ -101,7 +101,7 @@ func (h *host) refuse(reason error) error {
 
 // batch is what one lookup works with. Batches are used again.
 type batch struct {
-	reader *replica.Reader
+	reader *serving.Reader
 	keys   []row.Key
 }
 

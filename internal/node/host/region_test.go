@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -54,7 +55,7 @@ type region struct {
 	folder, configPath string
 	relays             [2]string
 	stopRelay          [2]func()
-	origin             *replica.Node
+	origin             *exporter.Node
 
 	mu      sync.Mutex
 	version row.Version
@@ -112,17 +113,17 @@ func (r *region) startOrigin(listener *port.Port) {
 	cluster, err := config.Load(r.configPath)
 	r.check(err)
 	self := replica.Identity{Cluster: cluster.Fingerprint(), Name: "o1", Site: "training", Role: replica.Origin, Incarnation: 1}
-	r.origin = replica.New(replica.Options{
+	r.origin = exporter.New(exporter.Options{Options: replica.Options{
 		Self: self, Partitions: partitions, Target: cluster.Staleness.Target, Bound: cluster.Staleness.Bound,
-		Regions: cluster.RegionNames(), Log: r.log("o1"),
-	})
+		Log: r.log("o1"),
+	}, Regions: cluster.RegionNames()})
 	r.Cleanup(r.origin.Close)
 	r.origin.Learn(cluster.Catalog())
 	for _, p := range partition.All(partitions) {
 		r.origin.Hold(clock.Now(), p).SetLeading(true)
 	}
 	r.publish(items, nil)
-	exchange := link.NewExchange(r.origin, self, partition.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
+	exchange := link.NewExchange(r.origin.Node, self, partition.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
 	exchange.SetBudgets(cluster.Budgets("training"), 0)
 	exchange.SetShare(link.Share{Senders: 1, Kept: 1})
 	r.run(listener.Serve)
@@ -141,10 +142,10 @@ func (r *region) startOrigin(listener *port.Port) {
 
 // publish commits values by id, nil to delete, and returns their version.
 func (r *region) publish(table row.Table, values map[uint64][]byte) uint64 {
-	var writes [partitions][]replica.Write
+	var writes [partitions][]exporter.Write
 	for id, value := range values {
 		p := partition.Of(table.Key(id), partitions)
-		writes[p] = append(writes[p], replica.Write{Table: table, Key: table.Key(id), Value: value})
+		writes[p] = append(writes[p], exporter.Write{Table: table, Key: table.Key(id), Value: value})
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

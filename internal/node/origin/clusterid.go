@@ -1,18 +1,5 @@
 package origin
 
-// How the origin nodes come to share a cluster id.
-//
-// Only one node, the one whose name sorts first, ever makes an id, and only just after
-// every other node has said that it has none. So calls of `freshet init` that race, or are
-// repeated, make one id. That node writes it down, and from then on init has no part to
-// play: the others keep asking around, and take it from whoever has it. An empty node
-// rejoins a running cluster in the same way.
-//
-// An id alone does not allow a node to found a Raft group, or three nodes on empty folders
-// could found anew a group that a fourth has no seat in. That takes the founding file,
-// which init leaves beside the id and which spreads with it. A node deletes
-// the file once every group has had a leader.
-
 import (
 	"context"
 	"crypto/rand"
@@ -38,6 +25,19 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
+
+// How the origin nodes come to share a cluster id.
+//
+// Only one node, the one whose name sorts first, ever makes an id, and only just after
+// every other node has said that it has none. So calls of `freshet init` that race, or are
+// repeated, make one id. That node writes it down, and from then on init has no part to
+// play: the others keep asking around, and take it from whoever has it. An empty node
+// rejoins a running cluster in the same way.
+//
+// An id alone does not allow a node to found a Raft group, or three nodes on empty folders
+// could found anew a group that a fourth has no seat in. That takes the founding file,
+// which init leaves beside the id and which spreads with it. A node deletes
+// the file once every group has had a leader.
 
 const (
 	foundingFile = "FOUNDING"

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -34,8 +34,8 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 		pair := cluster.RelaysOf(region, p)
 		relays = append(relays, pair[0].Name, pair[1].Name)
 	}
-	var inquiry *replica.Inquiry
-	if err := o.useConfirmed(ctx, p, func(held *replica.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }); err != nil {
+	var inquiry *exporter.Inquiry
+	if err := o.useConfirmed(ctx, p, func(held *exporter.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }); err != nil {
 		return nil, asStatus(err)
 	}
 	select {

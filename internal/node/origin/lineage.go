@@ -9,13 +9,13 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 // admit keeps out a relay that holds publishes which this origin has lost.
-func (o *origin) admit(now time.Duration, s replica.Subscription) bool {
+func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
 	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
 }
 

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
@@ -68,7 +69,7 @@ type origin struct {
 	log         *slog.Logger
 	watcher     *config.Watcher
 	credentials *trust.Credentials
-	replica     *replica.Node
+	replica     *exporter.Node
 	exchange    *link.Exchange
 	cluster     *idcheck.Checker
 	enrolment   *enrolment
@@ -135,14 +136,13 @@ func Run(ctx context.Context, options Options) (err error) {
 func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Credentials, log *slog.Logger) *origin {
 	cluster := watcher.Current()
 	options := cluster.Replica(replica.Origin, cluster.Origin.Site, self)
-	options.Regions, options.Log = cluster.RegionNames(), log
+	options.Log = log
 	o := &origin{
 		self: options.Self, shape: cluster.Shape(),
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
-	options.Admit = o.admit
-	o.replica = replica.New(options)
-	o.exchange = link.NewExchange(o.replica, o.self, o.shape, log)
+	o.replica = exporter.New(exporter.Options{Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Inherits: cluster.Inherits()})
+	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.steering = newSteering(o)
 	o.metrics = newMetrics(o)
@@ -187,7 +187,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	freshetv1.RegisterMembershipServiceServer(listener.GRPC, o)
 	freshetv1.RegisterTableServiceServer(listener.GRPC, o)
 	report.RegisterCatalogServiceServer(listener.GRPC, o)
-	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica})
+	listener.Metrics.MustRegister(o.exchange, o.metrics, status.Collector{Replica: o.replica.Node})
 	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
 	defer others.close()
 	monitor := o.newMonitor(listener, others)
@@ -223,13 +223,13 @@ func (o *origin) tick(ctx context.Context) error {
 			node.Tick(now)
 			leased, until = node.Leases(now)
 			if slices.Contains(leased, 0) {
-				o.replica.Witness(now, until)
+				o.replica.Witness.VoteUntil(now, until)
 			}
 			o.terms.Store(new(node.Terms()))
 			err = node.Err()
 		})
 		o.exchange.SetShare(link.Share{
-			Senders: o.replica.Senders(), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
+			Senders: o.replica.Senders.Count(), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
 		})
 		if err != nil {
 			return fmt.Errorf("%w; nothing was acknowledged that is not on two disks: mend or free this one, and start the node again", err)
@@ -241,7 +241,7 @@ func (o *origin) tick(ctx context.Context) error {
 // apply puts in force the parts of a configuration that may change.
 func (o *origin) apply(cluster *config.Config) {
 	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
-	o.replica.SetSenders(cluster.Senders())
+	o.replica.Senders.Set(cluster.Senders())
 	o.replica.SetWeights(cluster.Weights())
 	o.steering.fixedSteps.add(cluster.Tables)
 	o.steering.sampler.SetEnabled(slices.ContainsFunc(cluster.Tables, isSteered))

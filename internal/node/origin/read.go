@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -77,7 +77,7 @@ func (o *origin) confirmedView(ctx context.Context, number int) (ledger.View, er
 }
 
 // useConfirmed lends one partition's copy from a confirmedView.
-func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*replica.Copy)) error {
+func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*exporter.Copy)) error {
 	view, err := o.confirmedView(ctx, p.Group(o.shape.Groups))
 	if err == nil && !view.Use(p, use) {
 		return group.ErrNotLeader

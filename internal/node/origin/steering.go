@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/grid"
@@ -108,7 +108,7 @@ func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
 				wanted--
 			}
 		}
-		s.origin.ledgers[p.Group(shape.Groups)].View().Use(p, func(held *replica.Copy) {
+		s.origin.ledgers[p.Group(shape.Groups)].View().Use(p, func(held *exporter.Copy) {
 			held.List(table, row.Key(rand.Uint64()), left, add)
 			held.List(table, 0, left, add) // in case the run reached the last key
 		})

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -45,7 +45,7 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 	if !request.WithoutValues {
 		page.Values = make([]byte, 0, limit*id.Width())
 	}
-	err = o.useConfirmed(ctx, partition.ID(request.Partition), func(held *replica.Copy) {
+	err = o.useConfirmed(ctx, partition.ID(request.Partition), func(held *exporter.Copy) {
 		next, frontier := held.List(id, row.Key(request.From), limit, func(r row.Row) {
 			if r.Deleted() {
 				return

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -85,7 +85,7 @@ func (r *tableReporter) sample(record precision.Record, wanted int) errorSample 
 // sampleStored takes a run of rows from one partition after another. Keys are scrambled, so neighbours are unrelated.
 func (r *tableReporter) sampleStored(record precision.Record, wanted int) (sums precision.ErrorSums) {
 	run := max(wanted/r.origin.shape.Partitions, min(wanted, 32))
-	r.eachCopy(func(held *replica.Copy) bool {
+	r.eachCopy(func(held *exporter.Copy) bool {
 		from, left := row.Key(rand.Uint64()), run
 		add := func(stored row.Row) {
 			left--
@@ -109,7 +109,7 @@ func (r *tableReporter) sampleStored(record precision.Record, wanted int) (sums 
 func (r *tableReporter) sampleLookedUp(record precision.Record, wanted int) (sums precision.ErrorSums) {
 	led := len(*r.origin.terms.Load()) * r.origin.shape.Partitions / r.origin.shape.Groups
 	every := 1 + led*tally.RecentPicks/wanted
-	r.eachCopy(func(held *replica.Copy) bool {
+	r.eachCopy(func(held *exporter.Copy) bool {
 		held.LookedUp(record.Table, every, func(read row.Row, lookups float64) {
 			if !read.Deleted() {
 				sums.Add(record, read.Value, lookups*float64(every))
@@ -121,11 +121,11 @@ func (r *tableReporter) sampleLookedUp(record precision.Record, wanted int) (sum
 }
 
 // eachCopy visits the node's copies in random order, until visit returns false.
-func (r *tableReporter) eachCopy(visit func(*replica.Copy) bool) {
+func (r *tableReporter) eachCopy(visit func(*exporter.Copy) bool) {
 	shape, goOn := r.origin.shape, true
 	for _, number := range rand.Perm(shape.Partitions) {
 		p := partition.ID(number)
-		r.origin.ledgers[p.Group(shape.Groups)].View().Use(p, func(held *replica.Copy) { goOn = visit(held) })
+		r.origin.ledgers[p.Group(shape.Groups)].View().Use(p, func(held *exporter.Copy) { goOn = visit(held) })
 		if !goOn {
 			return
 		}

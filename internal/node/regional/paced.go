@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -12,7 +12,7 @@ import (
 
 // pacedCopy is a copy whose saving is a chore. A save holds no lock while it writes.
 type pacedCopy struct {
-	*replica.Copy
+	*serving.Copy
 	chores *chore.Pacer
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
@@ -31,7 +31,8 @@ var errLoading = errors.New("loading its checkpoints")
 
 // Options describes a relay or host.
 type Options struct {
-	Replica replica.Options
+	// Replica holds no partition yet.
+	Replica *serving.Node
 	// Holds lists the partitions to keep a copy of.
 	Holds  []partition.ID
 	Folder disk.FS
@@ -44,7 +45,7 @@ type Options struct {
 
 // Node is a relay or host, apart from its services and its choice of peers.
 type Node struct {
-	Replica  *replica.Node
+	Replica  *serving.Node
 	Exchange *link.Exchange
 	Cache    *checkpoint.Cache
 	Cluster  *idcheck.Checker
@@ -56,24 +57,24 @@ type Node struct {
 
 // Open claims the data folder. The node holds no rows until Run.
 func Open(options Options) (*Node, error) {
-	log := options.Replica.Log
-	cache, err := checkpoint.OpenCache(options.Folder, options.Owner, options.Replica.Target, log)
+	log := options.Replica.Options().Log
+	cache, err := checkpoint.OpenCache(options.Folder, options.Owner, options.Replica.Options().Target, log)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Replica: replica.New(options.Replica), Cache: cache, options: options, log: log}
+	n := &Node{Replica: options.Replica, Cache: cache, options: options, log: log}
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
 	}
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
-	n.Exchange = link.NewExchange(n.Replica, options.Replica.Self, shape, log)
+	n.Exchange = link.NewExchange(n.Replica.Node, options.Replica.Options().Self, shape, log)
 	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
-	n.Cluster = idcheck.New(options.Replica.Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
+	n.Cluster = idcheck.New(options.Replica.Options().Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
 		cache.SetClusterID(id)
 		return nil // the cache writes no rows until it has written the id
 	}, log)
 	n.Exchange.Cluster = n.Cluster
-	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica})
+	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
 	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Claim().Standing == clusterid.Foreign }))
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
@@ -89,10 +90,10 @@ func (n *Node) Close() error {
 // Trouble is the role's own, beside the disk's. Call it once, after the port's Ready is set.
 func (n *Node) Monitor(trouble func() error) status.Node {
 	node := status.Node{
-		Self: n.options.Replica.Self, Replica: n.Replica, Exchange: n.Exchange,
+		Self: n.options.Replica.Options().Self, Replica: n.Replica.Node, Exchange: n.Exchange,
 		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble(), n.options.Port.Trouble()) },
 	}
-	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Target, n.options.Replica.Bound, n.options.Port.Ready)...)
+	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Options().Target, n.options.Replica.Options().Bound, n.options.Port.Ready)...)
 	return node
 }
 

@@ -5,6 +5,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
@@ -46,13 +48,14 @@ type Options struct {
 
 type relay struct {
 	freshetv1.UnimplementedDirectoryServiceServer
-	self    config.Node
-	region  config.Region
-	watcher *config.Watcher
-	node    *regional.Node
-	catalog catalogCache
-	monitor *status.Relay
-	plan    atomic.Pointer[route.Plan]
+	self     config.Node
+	region   config.Region
+	watcher  *config.Watcher
+	node     *regional.Node
+	importer *importer.Node
+	catalog  catalogCache
+	monitor  *status.Relay
+	plan     atomic.Pointer[route.Plan]
 }
 
 // Run runs a relay until ctx ends, and returns nil after a clean stop.
@@ -80,7 +83,7 @@ func Run(ctx context.Context, options Options) error {
 	if r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	r.catalog = catalogCache{node: r.node.Replica, folder: folder, label: r.catalogLabel, log: options.Log}
+	r.catalog = catalogCache{node: r.node.Replica.Node, folder: folder, label: r.catalogLabel, log: options.Log}
 	r.catalog.load()
 	watcher.Recorded = r.node.Replica.Catalog
 	options.Log.Info("started", "region", r.region.Name, "address", listener.Address())
@@ -115,11 +118,11 @@ func (r *relay) trouble() error {
 func (r *relay) holdShare(ctx context.Context) {
 	_, lends := r.watcher.Current().Inherits()[r.self.Name]
 	for range clock.Ticks(ctx, loan.Term/40) {
-		senders := r.node.Replica.Senders()
+		senders := r.importer.Senders.Count()
 		each := 1 / float64(senders)
 		share := link.Share{Senders: senders, Kept: each}
 		if lends {
-			shares, until := r.node.Replica.Shares(clock.Now())
+			shares, until := r.importer.Loans.Shares(clock.Now())
 			share.Kept, share.Fraction, share.Until = each*loan.Kept, each*shares, until
 		}
 		r.node.Exchange.SetShare(share)
@@ -131,7 +134,7 @@ func (r *relay) apply(cluster *config.Config) {
 	r.node.Exchange.SetPeers(r.peers(cluster))
 	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
 	r.plan.Store(route.NewPlan(cluster.Topology()))
-	r.node.Replica.SetSenders(cluster.Senders())
+	r.importer.Senders.Set(cluster.Senders())
 	r.node.Replica.SetWeights(cluster.Weights())
 }
 
@@ -141,13 +144,20 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		pair := cluster.RelaysOf(r.region, p)
 		return []string{pair[0].Name, pair[1].Name}
 	}
-	options := cluster.Replica(replica.Relay, r.region.Name, r.self)
-	options.Relays, options.Log = holders, log
-	options.Route = func(p partition.ID, view route.View) route.Choice {
-		return r.plan.Load().Choose(r.region.Name, p, view)
+	options := importer.Options{
+		Options: cluster.Replica(replica.Relay, r.region.Name, r.self),
+		Relays:  holders,
+		Route: func(p partition.ID, view route.View) route.Choice {
+			return r.plan.Load().Choose(r.region.Name, p, view)
+		},
+		NoRefill: cluster.Feeds.NoRefill,
+		Inherits: cluster.Inherits(),
 	}
+	options.Log = log
+	_, _ = rand.Read(options.Secret[:]) // it never fails
+	r.importer = importer.New(options)
 	return regional.Options{
-		Replica: options,
+		Replica: r.importer.Node,
 		Holds: slices.DeleteFunc(partition.All(cluster.Partitions), func(p partition.ID) bool {
 			return !slices.Contains(holders(p), r.self.Name)
 		}),

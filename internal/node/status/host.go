@@ -7,6 +7,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -32,13 +33,13 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 }
 
 func causeOf(refusal error) freshetv1.UnreadyCause {
-	held, _ := errors.AsType[*replica.NotReady](refusal)
+	held, _ := errors.AsType[*serving.NotReady](refusal)
 	switch {
 	case refusal == nil:
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_UNSPECIFIED
-	case held != nil && held.Reason == replica.Stale:
+	case held != nil && held.Reason == serving.Stale:
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_STALE
-	case held != nil && (held.Reason == replica.Restoring || held.Reason == replica.Repairing):
+	case held != nil && (held.Reason == serving.Restoring || held.Reason == serving.Repairing):
 		return freshetv1.UnreadyCause_UNREADY_CAUSE_CATCHING_UP
 	}
 	return freshetv1.UnreadyCause_UNREADY_CAUSE_IN_TRANSITION

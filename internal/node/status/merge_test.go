@@ -11,6 +11,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -166,10 +167,10 @@ func TestHostsThatAreNotReadyAreCountedByCause(t *testing.T) {
 		host := s.hosts[name]
 		host.CountedBy, host.Refusal, host.Cause = relay, textOf(refusal), causeOf(refusal)
 	}
-	refuse("h1", "r1", &replica.NotReady{Reason: replica.Restoring})
-	refuse("h2", "r1", &replica.NotReady{Reason: replica.Stale, Age: time.Hour})
-	refuse("h3", "r1", &replica.NotReady{Reason: replica.Stale, Age: time.Hour})
-	refuse("h4", "r2", &replica.NotReady{Reason: replica.Stale, Age: replica.UnknownAge})
+	refuse("h1", "r1", &serving.NotReady{Reason: serving.Restoring})
+	refuse("h2", "r1", &serving.NotReady{Reason: serving.Stale, Age: time.Hour})
+	refuse("h3", "r1", &serving.NotReady{Reason: serving.Stale, Age: time.Hour})
+	refuse("h4", "r2", &serving.NotReady{Reason: serving.Stale, Age: replica.UnknownAge})
 	want := []*freshetv1.UnreadyHosts{
 		{Cause: freshetv1.UnreadyCause_UNREADY_CAUSE_STALE, Count: 3,
 			Examples: []string{"h2: partition 0 may be 1h0m0s stale", "h4: partition 0 has no proof of freshness yet"}},

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -26,7 +27,7 @@ type machine struct {
 	leastDiskTime, diskTime time.Duration
 	wallSkew                time.Duration
 	process                 *process // nil while it is down
-	replicas                []*replica.Node
+	replicas                []*exporter.Node
 	// held keeps it down. retired says that its seats are being moved.
 	held      int
 	retired   bool
@@ -60,10 +61,10 @@ func (m *machine) start() {
 	}
 	p := &process{machine: m, lanes: map[group.Lane][]job{}, started: m.now, zero: m.upTo(time.Hour), rate: 0.99 + 0.02*m.random.Float64()}
 	m.process = p
-	rows := replica.New(replica.Options{
+	rows := exporter.New(exporter.Options{Options: replica.Options{
 		Self: replica.Identity{Name: m.name, Role: replica.Origin}, Partitions: m.shape.Partitions,
 		Target: time.Minute, Bound: 2 * time.Minute, Log: slog.New(slog.DiscardHandler),
-	})
+	}})
 	m.replicas = append(m.replicas, rows)
 	termIDs := rand.New(rand.NewPCG(uint64(m.now), uint64(m.name[1])))
 	options := group.Options{

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -27,7 +27,7 @@ type image struct {
 	ledger      *Ledger
 	incarnation int
 	summary     summary
-	copies      []*replica.Copy
+	copies      []*exporter.Copy
 	frontiers   []row.Version
 	// damaged says that the summary's version is not to be trusted.
 	damaged bool

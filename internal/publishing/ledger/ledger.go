@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -35,7 +35,7 @@ const (
 
 // Ledger is a group.Machine.
 type Ledger struct {
-	node  *replica.Node
+	node  *exporter.Node
 	shape partition.Shape
 	group int
 
@@ -52,7 +52,7 @@ type Ledger struct {
 	nextNote int
 	noteAt   time.Duration
 	// writes is scratch space for each copy.
-	writes [][]replica.Write
+	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
 	// grids is used in group 0 only.
@@ -63,13 +63,13 @@ type Ledger struct {
 	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
 	swapping sync.RWMutex
 	// copies are the group's partitions in rising order, or nil while the ledger is dropped.
-	copies []*replica.Copy
+	copies []*exporter.Copy
 	// incarnation counts resets and loads, which end any Image or View made before them.
 	incarnation int
 }
 
 // New returns the ledger of a group, which holds nothing until it is reset or loaded.
-func New(node *replica.Node, shape partition.Shape, group int) *Ledger {
+func New(node *exporter.Node, shape partition.Shape, group int) *Ledger {
 	return &Ledger{node: node, shape: shape, group: group, sampler: precision.NewSampler(0)}
 }
 
@@ -95,7 +95,7 @@ func (l *Ledger) Reset(now time.Duration) {
 		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
 	}
 	l.setVersion(0)
-	l.writers, l.writes = newWriters(nil), make([][]replica.Write, len(l.copies))
+	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
 // Drop is part of group.Machine.
@@ -180,7 +180,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	// The original of a retry may have had the flag, if the table's precision has changed since.
 	if isRetry := version != next; isRetry || p.skipUnchanged {
 		l.removeUnchanged(version)
-		if slices.ContainsFunc(l.copies, (*replica.Copy).Damaged) {
+		if slices.ContainsFunc(l.copies, (*exporter.Copy).Damaged) {
 			// Our answer could differ from what the other members did. The entry is still applied,
 			// so that later ones get the right versions, and the trainer's retry is answered after a reload.
 			err = group.ErrNotLeader
@@ -215,7 +215,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 func (l *Ledger) sortWrites(p publish) error {
 	width := len(p.values) / max(int(p.Writes), 1)
 	for n := range len(p.keys) / 8 {
-		write := replica.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), Position: uint32(n)}
+		write := exporter.Write{Table: p.Table, Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), Position: uint32(n)}
 		if n < int(p.Writes) {
 			write.Value = p.values[n*width : (n+1)*width]
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -28,9 +29,9 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) fixture {
-	node := replica.New(replica.Options{
+	node := exporter.New(exporter.Options{Options: replica.Options{
 		Self: replica.Identity{Role: replica.Origin}, Partitions: shape.Partitions, Target: time.Minute, Log: slog.New(slog.DiscardHandler),
-	})
+	}})
 	t.Cleanup(node.Close)
 	l := New(node, shape, 0)
 	l.Reset(0)

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -58,7 +58,7 @@ func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
 // the original was left alone by it. A row that has been written since gets the publish's own version.
 func (l *Ledger) removeUnchanged(version row.Version) {
 	for i, held := range l.copies {
-		l.writes[i] = held.RemoveUnchanged(version, l.writes[i], func(write replica.Write, kept row.Version) {
+		l.writes[i] = held.RemoveUnchanged(version, l.writes[i], func(write exporter.Write, kept row.Version) {
 			l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
 			l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
 		})

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -40,7 +40,7 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 
 // Use lends the copy of a partition. It reports false, and what was read must not be
 // used, if the view has ended, the partition is another group's, or its rows are damaged.
-func (v View) Use(p partition.ID, use func(*replica.Copy)) bool {
+func (v View) Use(p partition.ID, use func(*exporter.Copy)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()

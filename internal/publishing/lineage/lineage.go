@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -56,7 +56,7 @@ func (l *Refusals) Forget() {
 }
 
 // Admit reports whether a subscriber may be fed.
-func (l *Refusals) Admit(now time.Duration, s replica.Subscription) bool {
+func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 	who, theirs, own := subscriber{relay: s.Relay, partition: s.Partition}, s.Theirs, s.Own
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-func subscription(theirs, own row.Version) replica.Subscription {
-	return replica.Subscription{Relay: "europe-1", Theirs: theirs, Own: own}
+func subscription(theirs, own row.Version) exporter.Subscription {
+	return exporter.Subscription{Relay: "europe-1", Theirs: theirs, Own: own}
 }
 
 func TestARelayOfAnotherHistoryIsReportedUntilAnOverride(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -29,8 +30,13 @@ var (
 // node is a cache of one copy. The copy is an origin's, which a test can write to directly.
 type node struct {
 	*Cache
-	copy *replica.Copy
+	copy writableCopy
 }
+
+// writableCopy is never ready, like a copy that is still being filled.
+type writableCopy struct{ *exporter.Copy }
+
+func (writableCopy) Ready(time.Duration) error { return errors.New("not ready") }
 
 func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 	t.Helper()
@@ -41,9 +47,9 @@ func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 	if cache.ClusterID() == clusterid.None {
 		cache.SetClusterID(clusterid.New([16]byte{1}))
 	}
-	copies := replica.New(replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target})
+	copies := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target}})
 	t.Cleanup(copies.Close)
-	n := node{cache, copies.Hold(0, 0)}
+	n := node{cache, writableCopy{copies.Hold(0, 0)}}
 	cache.Load(0, 0, n.copy)
 	return n
 }
@@ -51,9 +57,9 @@ func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 func valueOf(version row.Version) []byte { return bytes.Repeat([]byte{byte(version)}, items.Width()) }
 
 func (n node) write(version row.Version, count int) {
-	var writes []replica.Write
+	var writes []exporter.Write
 	for id := range uint64(count) {
-		writes = append(writes, replica.Write{Table: items, Key: items.Key(id), Value: valueOf(version)})
+		writes = append(writes, exporter.Write{Table: items, Key: items.Key(id), Value: valueOf(version)})
 	}
 	n.copy.Commit(0, version, writes)
 }
@@ -182,7 +188,7 @@ func TestWhenAPartitionIsDue(t *testing.T) {
 func TestAFrontierIsSavedForATombstonesSake(t *testing.T) {
 	folder := disk.NewMemory()
 	n := start(t, folder, owner)
-	n.copy.Commit(0, 1, []replica.Write{{Table: items, Key: 1}})
+	n.copy.Commit(0, 1, []exporter.Write{{Table: items, Key: 1}})
 	n.SaveAll()
 	restarted := start(t, folder.Clone(), owner)
 	if first, second := restarted.SaveNext(3*target), restarted.SaveNext(9*target); !first || second {

@@ -15,6 +15,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -38,7 +39,7 @@ type Folders struct {
 
 	mu sync.Mutex
 	// open holds a partition in memory while one of its tables is being listed.
-	open map[listing]*replica.Node
+	open map[listing]*exporter.Node
 }
 
 // Choice is the copy from which a partition is taken.
@@ -57,7 +58,7 @@ type listing struct {
 // Open locks the folders, and reads them through to choose a copy of each partition.
 // It fails unless they are of one cluster.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
-	f := &Folders{cluster: cluster, best: make([]Choice, cluster.Partitions), open: map[listing]*replica.Node{}}
+	f := &Folders{cluster: cluster, best: make([]Choice, cluster.Partitions), open: map[listing]*exporter.Node{}}
 	for _, folder := range folders {
 		if err := f.add(folder, log); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
@@ -127,9 +128,9 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 }
 
 // load returns a node that holds one partition. The caller closes it.
-func (f *Folders) load(folder disk.FS, p partition.ID) (*replica.Node, error) {
+func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 	owner := disk.Identity{Cluster: f.cluster.Cluster, Partitions: f.cluster.Partitions, Groups: f.cluster.Groups}
-	node := replica.New(replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute})
+	node := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute}})
 	held := node.Hold(0, p)
 	if err := checkpoint.ReadPartition(folder, owner, f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
@@ -210,7 +211,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 }
 
 // take returns the partition as the listing's last page left it, or else loads it.
-func (f *Folders) take(at listing) (*replica.Node, error) {
+func (f *Folders) take(at listing) (*exporter.Node, error) {
 	f.mu.Lock()
 	node := f.open[at]
 	delete(f.open, at)

@@ -1,4 +1,4 @@
-package replica
+package mux
 
 import (
 	"errors"
@@ -15,19 +15,17 @@ import (
 // well above what a peer that follows the protocol can need.
 
 const (
-	// maxMessages matters because an empty message is 2 bytes on the wire, and fifty times that once decoded.
-	maxMessages = 16 << 10
-	// A host's report is a few lines of text. A relay's has some figures for each partition as well.
-	maxHostReport        = 4 << 10
-	maxRelayReport       = 32 << 10
-	reportPartitionBytes = 32
+	// MaxFrame is the size of the largest frame.
+	MaxFrame = 2 << 20
+	// MaxMessages matters because an empty message is 2 bytes on the wire, and fifty times that once decoded.
+	MaxMessages = 16 << 10
 )
 
 // messagesField is the number of Frame.messages.
 var messagesField = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("messages").Number()
 
 // decodeFrame decodes a frame, unless it is over a limit.
-func (p *Peer) decodeFrame(encoded []byte, frame *wire.Frame) error {
+func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	messages := 0
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
@@ -39,25 +37,25 @@ func (p *Peer) decodeFrame(encoded []byte, frame *wire.Frame) error {
 		}
 		rest = rest[length:]
 	}
-	if messages > maxMessages {
-		return fmt.Errorf("it has %d messages, and the limit is %d", messages, maxMessages)
+	if messages > MaxMessages {
+		return fmt.Errorf("it has %d messages, and the limit is %d", messages, MaxMessages)
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, frame); err != nil {
 		return err
 	}
-	partitions, offer := p.node.options.Partitions, frame.Offer
+	partitions, offer := c.options.Partitions, frame.Offer
 	if max(len(offer.GetFeeds()), len(offer.GetHears()), len(offer.GetHops()), len(offer.GetAges())) > partitions {
 		return errors.New("it offers more partitions than there are")
 	}
-	if len(frame.Report) > p.reportLimit() {
-		return fmt.Errorf("its report has %d bytes, and the limit is %d", len(frame.Report), p.reportLimit())
+	if len(frame.Report) > c.options.MaxReport {
+		return fmt.Errorf("its report has %d bytes, and the limit is %d", len(frame.Report), c.options.MaxReport)
 	}
 	return nil
 }
 
-func (p *Peer) reportLimit() int {
-	if p.remote.Role == Host {
-		return maxHostReport
-	}
-	return maxRelayReport + reportPartitionBytes*p.node.options.Partitions
+// outboxOverflows reports whether more messages wait than several times what the sessions of a sound peer can need.
+func (c *Conn) outboxOverflows() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.outbox) > 1024+128*c.options.Partitions
 }

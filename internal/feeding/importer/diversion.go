@@ -1,8 +1,12 @@
-package replica
+package importer
 
 import (
+	"math"
+	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
 
@@ -17,13 +21,15 @@ const (
 	divertFor tenths = 30
 )
 
-// reconnection is how long timeouts and elections can make a sound link look slow, however short the target.
-const reconnection = 6 * time.Second
+// tenths is a time, counted in tenths of the staleness target.
+type tenths int
+
+func (t tenths) of(target time.Duration) time.Duration { return target / 10 * time.Duration(t) }
 
 // diversion is a copy's way round a slow link.
 type diversion struct {
 	// relief is whether the route advises a move.
-	relief steady[bool]
+	relief debounce.Value[bool]
 	// divertedTo is the site that was moved to, until divertedEnd, or "".
 	divertedTo  string
 	divertedEnd time.Duration
@@ -38,18 +44,33 @@ type diversion struct {
 // breaks is the past of the connections to one node.
 type breaks struct{ last, flappingUntil time.Duration }
 
-// noteBreak takes a node whose connection breaks twice within a target to be flapping. The caller holds the node's lock.
-func (p *Peer) noteBreak() {
-	if p.local() {
+// flaps remembers which nodes of other sites keep losing their connections.
+type flaps struct {
+	target time.Duration
+	mu     sync.Mutex
+	byNode map[string]breaks
+}
+
+// noteBreak takes a node whose connection breaks twice within a target to be flapping.
+func (f *flaps) noteBreak(peer *replica.Peer) {
+	if peer.Local() {
 		return
 	}
-	at, target := max(p.opened, time.Duration(p.heard.Load())), p.node.options.Target
-	past, brokeBefore := p.node.breaks[p.remote.Name]
-	if brokeBefore && at-past.last < target {
-		past.flappingUntil = at + divertFor.of(target)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	at := peer.LastAlive()
+	past, brokeBefore := f.byNode[peer.Remote.Name]
+	if brokeBefore && at-past.last < f.target {
+		past.flappingUntil = at + divertFor.of(f.target)
 	}
 	past.last = at
-	p.node.breaks[p.remote.Name] = past
+	f.byNode[peer.Remote.Name] = past
+}
+
+func (f *flaps) isFlapping(now time.Duration, peer *replica.Peer) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return now < f.byNode[peer.Remote.Name].flappingUntil
 }
 
 // loads is what a relay imports, by the name of each sending node and site.
@@ -58,11 +79,12 @@ type loads struct {
 	partitions   int
 }
 
-func (l *loads) add(sender Identity, age time.Duration) {
+func (l *loads) add(sender replica.Identity, age time.Duration) {
 	with := func(load route.Load) route.Load {
 		return route.Load{Partitions: load.Partitions + 1, Oldest: max(load.Oldest, age)}
 	}
-	if l.partitions++; l.partitions == 1 {
+	l.partitions++
+	if l.partitions == 1 {
 		l.nodes, l.sites = map[string]route.Load{}, map[string]route.Load{}
 	}
 	l.nodes[sender.Name], l.sites[sender.Site] = with(l.nodes[sender.Name]), with(l.sites[sender.Site])
@@ -77,11 +99,11 @@ type traffic struct {
 	nextDiversion time.Duration
 }
 
-func (t *traffic) beginTick() { t.last, t.counted = t.counted, loads{} }
+func (t *traffic) endTick() { t.last, t.counted = t.counted, loads{} }
 
-func (t *traffic) loadOf(now time.Duration, sender Identity) route.Load {
+func (t *traffic) loadOf(now time.Duration, sender replica.Identity) route.Load {
 	if now < t.slowUntil[sender.Name] {
-		return route.Load{Oldest: forever}
+		return route.Load{Oldest: math.MaxInt64}
 	}
 	if load, used := t.last.nodes[sender.Name]; used {
 		return load
@@ -90,33 +112,33 @@ func (t *traffic) loadOf(now time.Duration, sender Identity) route.Load {
 }
 
 // divert counts the copy in its sender's load, and takes up the route's advice once that has stood.
-func (c *Copy) divert(now time.Duration, current *inbound, relief string) {
-	shared, target, age := &c.node.traffic, c.options.Target, c.roughAge(now)
-	standing := max(divertAfter.of(target), reconnection)
+func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, relief string) {
+	shared, target, age := &c.node.traffic, c.Options.Target, c.roughAge(now)
+	standing := max(divertAfter.of(target), replica.Reconnection)
 	if now-c.ageAt >= standing {
 		c.stalling = age-c.lastAge > (now-c.ageAt)/2 && now-c.senderSince > settling.of(target)
 		c.lastAge, c.ageAt = age, now
 	}
 	// A move would begin the comparison again, so one that took longer than a diversion would never end.
-	comparing := current != nil && current.receiver.Started() && !current.receiver.Compared
+	comparing := current != nil && current.Receiver.Started() && !current.Receiver.Compared
 	if comparing {
 		c.divertedEnd = now + divertFor.of(target)
 	}
 	if now >= c.divertedEnd {
 		c.divertedTo = ""
 	}
-	stood := c.relief.follow(now, c.importing && relief != "" && !comparing, standing)
+	stood := c.relief.Follow(now, c.importing && relief != "" && !comparing, standing)
 	if current == nil {
 		return
 	}
-	if sender := current.peer.remote.Name; sender != c.sender {
+	if sender := current.Peer.Remote.Name; sender != c.sender {
 		c.sender, c.senderSince = sender, now
 	}
-	shared.counted.add(current.peer.remote, age)
+	shared.counted.add(current.Peer.Remote, age)
 	if stood && relief != "" && now >= shared.nextDiversion {
-		c.log.Info("going round a slow link", "from", c.route.value, "to", relief)
-		c.relief, c.divertedTo, c.divertedEnd = steady[bool]{}, relief, now+divertFor.of(target)
-		shared.slowUntil[current.peer.remote.Name] = c.divertedEnd
+		c.Log.Info("going round a slow link", "from", c.route.Current(), "to", relief)
+		c.relief, c.divertedTo, c.divertedEnd = debounce.Value[bool]{}, relief, now+divertFor.of(target)
+		shared.slowUntil[current.Peer.Remote.Name] = c.divertedEnd
 		shared.nextDiversion = now + divertAll.of(target)/time.Duration(max(shared.last.partitions, 10))
 	}
 }

@@ -1,10 +1,10 @@
-package replica
+package serving
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -36,7 +36,9 @@ type view struct {
 }
 
 // NewReader returns a reader, which is worth keeping for many lookups.
-func (n *Node) NewReader() *Reader { return &Reader{node: n, views: make([]view, len(n.copies))} }
+func (n *Node) NewReader() *Reader {
+	return &Reader{node: n, views: make([]view, n.Options().Partitions)}
+}
 
 // Lookup calls found for each key in turn, with a row that is good only during
 // that call. A row that does not exist has a nil value, and still a version.
@@ -75,7 +77,7 @@ func (r *Reader) place(id row.Table, keys []row.Key) error {
 		v := &r.views[p]
 		if v.copy == nil {
 			if v.copy = r.node.Copy(p); v.copy == nil {
-				return &NotReady{Partition: p, Reason: Stopped, Age: UnknownAge}
+				return &NotReady{Partition: p, Reason: Stopped, Age: replica.UnknownAge}
 			}
 			r.locked = append(r.locked, p)
 		}
@@ -89,14 +91,14 @@ func (r *Reader) lock(id row.Table) {
 	slices.Sort(r.locked)
 	for _, p := range r.locked {
 		v := &r.views[p]
-		v.copy.mu.RLock()
-		v.table = v.copy.partition.Rows.Existing(id)
+		v.copy.RLock()
+		v.table = v.copy.Partition.Rows.Existing(id)
 	}
 }
 
 func (r *Reader) unlock() {
 	for _, p := range r.locked {
-		r.views[p].copy.mu.RUnlock()
+		r.views[p].copy.RUnlock()
 	}
 }
 
@@ -126,7 +128,7 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 				views[asked].table.PrefetchRow(slots[asked], true)
 			}
 		}
-		rows, key := v.copy.partition.Rows, keys[first+i]
+		rows, key := v.copy.Partition.Rows, keys[first+i]
 		if slots[i] != store.NoSlot {
 			if stored := rows.Read(v.table, slots[i]); stored.Key == key {
 				found(first+i, rows.Answer(stored))
@@ -137,43 +139,11 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 	}
 }
 
-// Read is Lookup of one row, with no proof of freshness. It is for an origin, which has its own.
-// What it found must not be used if the copy is Damaged afterwards. The same goes for List.
-func (c *Copy) Read(id row.Table, key row.Key, found func(row.Row)) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	rows := c.partition.Rows
-	found(rows.Get(rows.Existing(id), key))
-}
-
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a
 // key on. If there are more it returns where to go on. It is not counted as reads.
 func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	next, more = c.scan(id, from, last, limit, found)
+	c.RLock()
+	defer c.RUnlock()
+	next, more = c.ScanRows(id, from, last, limit, found)
 	return next, more, c.ready(now())
-}
-
-// List is Scan with no proof of freshness, for an origin. It also returns the frontier.
-func (c *Copy) List(id row.Table, from row.Key, limit int, found func(row.Row)) (next row.Key, frontier row.Version) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	next, _ = c.scan(id, from, math.MaxUint64, limit, found)
-	return next, c.partition.Rows.Frontier
-}
-
-func (c *Copy) scan(id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool) {
-	rows := c.partition.Rows
-	if table := rows.Existing(id); table != nil {
-		for slot := range table.Scan(from, last) {
-			r := rows.Read(table, slot)
-			if limit--; limit < 0 {
-				next, more = r.Key, true
-				break
-			}
-			found(rows.Answer(r))
-		}
-	}
-	return next, more
 }

@@ -1,4 +1,4 @@
-package replica
+package importer
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -47,8 +48,18 @@ const (
 	refillOver
 )
 
-// refill is the hosts that one import session has turned to.
+// refilling is what a copy remembers of refills, from one import session to the next.
+type refilling struct {
+	refillStage refillStage
+	// refused is some of the rows that a refill did not accept. All had arrived by fetchedAt.
+	refused   []refusedRow
+	fetchedAt time.Duration
+}
+
+// refill is the hosts that one import session has turned to. It is a replica.Refill.
 type refill struct {
+	copy  *relayCopy
+	in    *replica.Inbound
 	began time.Duration
 	tried []string
 	// fetch is the present attempt, or nil.
@@ -57,7 +68,7 @@ type refill struct {
 
 // fetch is a session in which a host sends rows, and those rows.
 type fetch struct {
-	session
+	replica.Session
 	receiver *feed.Receiver // nil once the host has finished, or has been given up
 	rows     *feed.Partition
 	began    time.Duration
@@ -68,23 +79,23 @@ type fetch struct {
 }
 
 // hostToRefillFrom returns a host that claims to be ahead of both relays, and has not been tried.
-func (c *Copy) hostToRefillFrom(tried []string) *Peer {
-	if c.options.Self.Role != Relay || c.options.NoRefill || c.restored || c.repairing {
+func (c *relayCopy) hostToRefillFrom(tried []string) *replica.Peer {
+	if c.node.options.NoRefill || c.Restored() || c.Repairing() {
 		return nil
 	}
-	best := c.partition.Rows.Frontier
-	for _, in := range c.inbound {
-		if !in.peer.local() {
+	best := c.Partition.Rows.Frontier
+	for _, in := range c.Inbound {
+		if !in.Peer.Local() {
 			continue
 		}
-		if in.receiver.Restored {
+		if in.Receiver.Restored {
 			return nil // the sibling has all that any host was fed
 		}
-		best = max(best, in.receiver.SenderFrontier)
+		best = max(best, in.Receiver.SenderFrontier)
 	}
-	for _, out := range c.outbound {
-		if out.peer.remote.Role == Host && out.claimed > best && !slices.Contains(tried, out.peer.remote.Name) {
-			return out.peer
+	for _, out := range c.Outbound {
+		if out.Peer.Remote.Role == replica.Host && out.Claimed > best && !slices.Contains(tried, out.Peer.Remote.Name) {
+			return out.Peer
 		}
 	}
 	return nil
@@ -92,7 +103,7 @@ func (c *Copy) hostToRefillFrom(tried []string) *Peer {
 
 // wantsRefill reports whether an import should begin with a refill. Once it has said so
 // it does until one is over, or a host that comes and goes could interrupt the import for ever.
-func (c *Copy) wantsRefill() bool {
+func (c *relayCopy) wantsRefill() bool {
 	if c.refillStage == refillUnneeded && c.hostToRefillFrom(nil) != nil {
 		c.refillStage = refillWanted
 	}
@@ -100,22 +111,22 @@ func (c *Copy) wantsRefill() bool {
 }
 
 // tickRefill gives up on a host that is too slow, and makes room for one that has connected late.
-func (c *Copy) tickRefill(now time.Duration) {
-	if c.refused != nil && c.asOf() >= c.fetchedAt {
+func (c *relayCopy) tickRefill(now time.Duration) {
+	if c.refused != nil && c.AsOf() >= c.fetchedAt {
 		c.judgeRefused(now)
 	}
-	in := c.importSession()
+	in := c.RemoteInbound()
 	switch {
 	case in == nil:
-	case in.refill == nil && c.wantsRefill():
-		c.unsubscribe(in) // the next session will begin with a refill
-	case in.fetching():
-		f := in.refill.fetch
+	case in.Refill == nil && c.wantsRefill():
+		c.Unsubscribe(in) // the next session will begin with a refill
+	case fetchOf(in) != nil:
+		f := fetchOf(in)
 		_, _, bytes := f.rows.Rows.Size()
-		_, expected := in.receiver.SenderSize()
-		pace := max(float64(expected)/c.options.Target.Seconds(), slowestFetch)
+		_, expected := in.Receiver.SenderSize()
+		pace := max(float64(expected)/c.Options.Target.Seconds(), slowestFetch)
 		switch {
-		case f.peer.closed.Load():
+		case f.Peer.Closed():
 			c.endFetch(now, in, errors.New("it has gone"))
 		case (now - f.began - fetchGrace).Seconds() > float64(bytes)/pace:
 			c.endFetch(now, in, errors.New("it is too slow"))
@@ -123,42 +134,51 @@ func (c *Copy) tickRefill(now time.Duration) {
 	}
 }
 
-// fetching reports whether the session is waiting for a host.
-func (in *inbound) fetching() bool {
-	return in.refill != nil && in.refill.fetch != nil && in.refill.fetch.receiver != nil
+// Fetching reports whether the session is waiting for a host.
+func (r *refill) Fetching() bool { return r.fetch != nil && r.fetch.receiver != nil }
+
+// fetchOf returns the fetch that a session is waiting for, or nil.
+func fetchOf(in *replica.Inbound) *fetch {
+	if r, refills := in.Refill.(*refill); refills && r.Fetching() {
+		return r.fetch
+	}
+	return nil
 }
 
 // beginFetch turns to the next host, and reports whether there is one to turn to.
-func (c *Copy) beginFetch(now time.Duration, in *inbound) bool {
-	r := in.refill
+func (r *refill) beginFetch(now time.Duration) bool {
+	c := r.copy
 	if len(r.tried) == 0 {
 		r.began = now
 	}
 	host := c.hostToRefillFrom(r.tried)
-	if host == nil || len(r.tried) == refillAttempts || now-r.began > max(c.options.Target/2, refillAttempts*fetchGrace) {
+	if host == nil || len(r.tried) == refillAttempts || now-r.began > max(c.Options.Target/2, refillAttempts*fetchGrace) {
 		return false
 	}
 	f := &fetch{
-		session: session{copy: c, peer: host, number: c.node.sessions.Add(1)},
-		rows:    c.newPartition(rowset.New(), &feed.Memory{}), began: now, above: c.partition.Rows.Frontier,
+		Session: c.NewSession(host),
+		rows:    c.NewPartition(rowset.New(), &feed.Memory{}), began: now, above: c.Partition.Rows.Frontier,
 	}
 	f.rows.Rows.Advance(f.above)
 	receiver, request := f.rows.Subscribe()
 	request.CanCheck = false
 	f.receiver = receiver
-	r.fetch, r.tried = f, append(r.tried, host.remote.Name)
-	f.post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
+	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)
+	f.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
 	return true
 }
 
 // handleFetched takes a message from a host. What belongs to no current fetch is ignored.
-func (c *Copy) handleFetched(host *Peer, context feed.Context, message *wire.Message) {
-	in := c.importSession()
-	if in == nil || !in.fetching() || in.refill.fetch.peer != host || in.refill.fetch.number != message.Session {
+func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, message *wire.Message) {
+	in := c.RemoteInbound()
+	if in == nil {
 		return
 	}
-	f := in.refill.fetch
-	if err := f.take(context, message, in.receiver); err != nil || f.receiver.Drained {
+	f := fetchOf(in)
+	if f == nil || f.Peer != host || f.Number != message.Session {
+		return
+	}
+	if err := f.take(context, message, in.Receiver); err != nil || f.receiver.Drained {
 		c.endFetch(context.Now, in, err)
 	}
 }
@@ -177,7 +197,7 @@ func (f *fetch) take(context feed.Context, message *wire.Message, importer *feed
 		return err
 	}
 	if reply != nil {
-		f.post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
+		f.Post(&wire.Message{Body: &wire.Message_Differences{Differences: reply}})
 	}
 	_, expected := importer.SenderSize()
 	_, _, bytes := f.rows.Rows.Size()
@@ -188,28 +208,28 @@ func (f *fetch) take(context feed.Context, message *wire.Message, importer *feed
 }
 
 // endFetch stops listening to the host, and begins to check whatever it has sent.
-func (c *Copy) endFetch(now time.Duration, in *inbound, cause error) {
-	f := in.refill.fetch
+func (c *relayCopy) endFetch(now time.Duration, in *replica.Inbound, cause error) {
+	f := fetchOf(in)
 	if cause != nil {
-		c.log.Warn("cutting a refill short", "host", f.peer.remote.Name, "reason", cause)
+		c.Log.Warn("cutting a refill short", "host", f.Peer.Remote.Name, "reason", cause)
 	}
 	f.hangUp()
 	c.fetchedAt = now
-	candidates := in.receiver.FetchedRows(f.rows, f.above, &f.accepted)
-	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.peer.remote.Name, table, r) }
-	c.beginChecks(in, candidates)
-	c.continueChecks(now, in)
+	candidates := in.Receiver.FetchedRows(f.rows, f.above, &f.accepted)
+	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.Peer.Remote.Name, table, r) }
+	c.BeginChecks(in, candidates)
+	c.ContinueChecks(now, in)
 }
 
 func (f *fetch) hangUp() {
 	if f.receiver != nil {
 		f.receiver = nil
-		f.post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
+		f.Post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
 	}
 }
 
-// close frees what the present attempt has fetched.
-func (r *refill) close() {
+// Close frees what the present attempt has fetched.
+func (r *refill) Close() {
 	if r.fetch != nil {
 		r.fetch.hangUp()
 		r.fetch.rows.Close()
@@ -217,21 +237,27 @@ func (r *refill) close() {
 	}
 }
 
-// continueRefill follows the session's Start, and the checks of each attempt. It begins another, or ends the refill.
-func (c *Copy) continueRefill(now time.Duration, in *inbound) {
+// Continue follows the session's Start, and the checks of each attempt. It begins another, or ends the refill.
+func (r *refill) Continue(now time.Duration) (more bool) {
+	c := r.copy
 	enough := false
-	if f := in.refill.fetch; f != nil {
+	if f := r.fetch; f != nil {
 		fetched, _, _ := f.rows.Rows.Size()
-		held, _, _ := c.partition.Rows.Size()
-		expected, _ := in.receiver.SenderSize()
-		c.log.Info("checked a host's rows", "host", f.peer.remote.Name, "against", in.peer.remote.Name, "rows", fetched, "accepted", f.accepted)
+		held, _, _ := c.Partition.Rows.Size()
+		expected, _ := r.in.Receiver.SenderSize()
+		c.Log.Info("checked a host's rows", "host", f.Peer.Remote.Name, "against", r.in.Peer.Remote.Name, "rows", fetched, "accepted", f.accepted)
 		enough = 2*f.accepted >= fetched && 2*held >= expected
-		in.refill.close()
+		r.Close()
 	}
-	if enough || !c.beginFetch(now, in) {
-		in.refill, c.refillStage = nil, refillOver
+	if !enough && r.beginFetch(now) {
+		return true
 	}
+	c.refillStage = refillOver
+	return false
 }
+
+// Skip gives up on refills, since the sender can vouch for nothing.
+func (r *refill) Skip() { r.copy.refillStage = refillOver }
 
 // maxRefused is how many refused rows a copy remembers.
 const maxRefused = 256
@@ -246,7 +272,7 @@ type refusedRow struct {
 	value   uint64 // a hash
 }
 
-func (c *Copy) noteRefused(host string, table row.Table, r row.Row) {
+func (c *relayCopy) noteRefused(host string, table row.Table, r row.Row) {
 	if len(c.refused) < maxRefused {
 		c.refused = append(c.refused, refusedRow{host, table, r.Key, r.Version, xxh3.Hash(r.Value)})
 	}
@@ -254,8 +280,8 @@ func (c *Copy) noteRefused(host string, table row.Table, r row.Row) {
 
 // judgeRefused warns of a host whose rows were never published. The copy must hold all that had been
 // published when the last fetch ended, and so each of those rows that is true, or a later state of it.
-func (c *Copy) judgeRefused(now time.Duration) {
-	rows := c.partition.Rows
+func (c *relayCopy) judgeRefused(now time.Duration) {
+	rows := c.Partition.Rows
 	for _, offered := range c.refused {
 		var held row.Row
 		if table := rows.Existing(offered.table); table != nil {
@@ -269,8 +295,8 @@ func (c *Copy) judgeRefused(now time.Duration) {
 		madeUp := held.Version < offered.version
 		altered := held.Version == offered.version && !held.Deleted() && xxh3.Hash(held.Value) != offered.value
 		if madeUp || altered {
-			c.log.Error("a host offered a row that the origin has no record of", "host", offered.host, "table", offered.table, "id", offered.table.ID(offered.key))
-			c.node.incidents.noteFalseRows(now, offered.host)
+			c.Log.Error("a host offered a row that the origin has no record of", "host", offered.host, "table", offered.table, "id", offered.table.ID(offered.key))
+			c.Node.NoteFalseRows(now, offered.host)
 			break
 		}
 	}

@@ -1,4 +1,4 @@
-package replica
+package exporter
 
 import (
 	"bytes"
@@ -15,9 +15,9 @@ func (c *Copy) RemoveUnchanged(version row.Version, writes []Write, unchanged fu
 	if len(writes) == 0 {
 		return writes
 	}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	rows := c.partition.Rows
+	c.RLock()
+	defer c.RUnlock()
+	rows := c.Partition.Rows
 	table := rows.Existing(writes[0].Table)
 	if table == nil {
 		return writes

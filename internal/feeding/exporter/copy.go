@@ -1,0 +1,164 @@
+package exporter
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+)
+
+// Copy is an origin node's copy of a partition. Its exported methods take the lock, apart from those of replica.Policy.
+type Copy struct {
+	*replica.Copy
+	node *Node
+
+	leading bool
+	// termEnded says that the newest term of the history will issue no more versions.
+	termEnded bool
+	// regions adds to each of the feeds to other sites; see regions.go.
+	regions regionStates
+	// trackedSince is when the contents were made or loaded.
+	trackedSince time.Duration
+	nextNote     time.Duration
+	// nextWarning spaces out the warnings of isBehind.
+	nextWarning time.Duration
+	// inquiries are the questions to relays that are still open.
+	inquiries []*Inquiry
+	// recent is a sample of what the regions have lately looked up.
+	recent tally.Recent
+}
+
+func newCopy(now time.Duration, node *Node, base *replica.Copy) *Copy {
+	c := &Copy{Copy: base, node: node, trackedSince: now}
+	c.regions = addRegions(&c.Contents, node.options.Regions)
+	return c
+}
+
+// Write is one row of a publish.
+type Write struct {
+	Table row.Table
+	Key   row.Key
+	// Value is nil for a delete. It is copied.
+	Value      []byte
+	Importance float32
+	// Position is where the row stands in its publish.
+	Position uint32
+}
+
+// lagging is how long after its last confirmation a member takes itself to be behind.
+const lagging = 2 * time.Second
+
+// Commit applies the partition's part of a published version, which may be
+// no writes at all. Versions come in order. Applying one again does nothing.
+func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
+	c.Lock()
+	defer c.Unlock()
+	rows := c.Partition.Rows
+	if c.Closed() || version <= rows.Frontier {
+		return
+	}
+	born := now
+	if asOf := c.AsOf(); now-asOf > lagging {
+		born = asOf // the entry is being applied late, and its deadline began when it was published
+	}
+	for rest := writes; len(rest) > 0; {
+		table, keys := rows.Table(rest[0].Table), make([]row.Key, 0, prefetch.Batch)
+		for len(keys) < min(len(rest), prefetch.Batch) && rest[len(keys)].Table == table.ID() {
+			keys = append(keys, rest[len(keys)].Key)
+		}
+		c.Partition.Prefetch(table, keys)
+		for _, write := range rest[:len(keys)] {
+			arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance}
+			c.Partition.Merge(table, row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
+		}
+		rest = rest[len(keys):]
+	}
+	rows.Advance(version)
+	if len(writes) > 0 {
+		c.NotifyAll()
+	}
+}
+
+// CommitOverride is Commit for the version that an override begins with; see feed/restamp.go.
+func (c *Copy) CommitOverride(version row.Version) {
+	c.Lock()
+	defer c.Unlock()
+	if c.Closed() || version <= c.Partition.Rows.Frontier {
+		return
+	}
+	c.EndOutbound()
+	c.Partition.Restamp(version)
+}
+
+// CommitDrop is Commit for a version that deletes all of a table's rows.
+func (c *Copy) CommitDrop(now time.Duration, version row.Version, id row.Table) {
+	c.Lock()
+	if !c.Closed() {
+		c.DropTable(id, version)
+	}
+	c.Unlock()
+	c.Commit(now, version, nil)
+}
+
+// SetHistory tells an origin's copy of its group's terms. Call it before committing the first version of each.
+// ended says that a later term has begun, and has issued no version yet.
+func (c *Copy) SetHistory(h history.History, ended bool) {
+	c.Lock()
+	defer c.Unlock()
+	if !c.Closed() {
+		c.Partition.Rows.History = h
+		c.termEnded = ended
+	}
+}
+
+// Confirm records that a leader, confirmed after asOf, had published nothing above version.
+// Every proof of freshness in the cluster begins here.
+func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
+	c.Lock()
+	defer c.Unlock()
+	c.Partition.Timeline.Add(frontier.Mark{Version: version, AsOf: asOf})
+}
+
+// SetLeading says whether this copy should feed the regions. No promise rests
+// on it: a deposed leader has only published rows, and nothing confirms it.
+func (c *Copy) SetLeading(leading bool) {
+	c.Lock()
+	defer c.Unlock()
+	c.leading = leading && !c.Closed()
+	if !c.leading {
+		c.EndOutbound()
+		for _, region := range c.Regions {
+			region.Feed.StandBy()
+		}
+	}
+}
+
+// Audit has every copy that this one feeds compared with it and mended, and so all that they feed.
+func (c *Copy) Audit() {
+	c.Lock()
+	defer c.Unlock()
+	c.AuditReceivers(nil)
+}
+
+// Restored is part of replica.Policy. No receiver's restart rests on an origin node's word that it is restored.
+func (c *Copy) Restored() bool { return false }
+
+// HandleProgress is part of replica.Policy. An origin node subscribes to nobody.
+func (c *Copy) HandleProgress(time.Duration, *replica.Inbound) {}
+
+// HandleDamage is part of replica.Policy. There is nobody upstream to fetch rows from, so
+// the copy stays damaged until its ledger notices, and loads the group from disk again.
+func (c *Copy) HandleDamage(time.Duration) {}
+
+// HandleHurry is part of replica.Policy.
+func (c *Copy) HandleHurry(now time.Duration, out *replica.Outbound) { out.Sender.Hurry(now) }
+
+// Describe is part of replica.Policy.
+func (c *Copy) Describe(_ time.Duration, status *replica.CopyStatus) {
+	status.Leading = c.leading && !c.Closed()
+}

@@ -1,0 +1,80 @@
+// Package exporter is the origin's end of the feeds: it takes published rows from the ledger,
+// and feeds them to each region's importing relay.
+//
+// Its [Copy] is a replica.Copy whose rows come from Commit, and not from a session. Every
+// proof of freshness in the cluster begins at its Confirm. admit.go says whom it feeds, and
+// regions.go how followers keep their feeds in step with the leader's.
+package exporter
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/share"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Options is fixed for the life of a node.
+type Options struct {
+	replica.Options
+	// Regions lists the sites that the origin has a link to.
+	Regions []string
+	// Admit, if set, may refuse a subscription. It is called under the copy's lock.
+	Admit func(now time.Duration, s Subscription) bool
+	// Inherits names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	Inherits map[string]string
+}
+
+// Node is an origin node's copies and peers.
+type Node struct {
+	*replica.Node
+	Senders *share.Senders
+	Witness *share.Witness
+	options Options
+}
+
+// New returns a node that holds no partition yet.
+func New(options Options) *Node {
+	n := &Node{options: options, Senders: share.NewSenders(options.Self.Site), Witness: share.NewWitness(options.Inherits)}
+	n.Node = replica.New(options.Options, replica.Hooks{
+		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
+		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks()},
+		NoteDeliveries: true,
+	})
+	return n
+}
+
+// Hold returns the node's copy of a partition, starting an empty one if it has none.
+func (n *Node) Hold(now time.Duration, id partition.ID) *Copy { return copyOf(n.Node.Hold(now, id)) }
+
+// Copy returns the node's copy of a partition, or nil.
+func (n *Node) Copy(id partition.ID) *Copy { return copyOf(n.Node.Copy(id)) }
+
+func copyOf(base *replica.Copy) *Copy {
+	if base == nil {
+		return nil
+	}
+	return base.Policy.(*Copy)
+}
+
+// TablesHeld lists the tables of which the node has live rows, and the partitions for which that list
+// is complete: those whose copies have caught up with a confirmed leader since they were loaded.
+func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {
+	listed := map[row.Table]bool{}
+	for c := range n.Copies {
+		c.RLock()
+		for _, table := range c.Partition.Rows.Tables() {
+			if table.Len() > table.Tombstones() && !listed[table.ID()] {
+				tables, listed[table.ID()] = append(tables, table.ID()), true
+			}
+		}
+		if c.AsOf() != frontier.Never {
+			complete = append(complete, c.ID)
+		}
+		c.RUnlock()
+	}
+	return tables, complete
+}

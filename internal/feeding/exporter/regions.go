@@ -1,0 +1,143 @@
+package exporter
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Every member of a group keeps a feed to each region, though only the leader sends. The leader
+// writes notes of what it has sent into the Raft log, and the followers apply them to their own
+// feeds. So a new leader has the same beliefs and bases, and resends little more than was in flight.
+
+// regionState is what an origin node knows about a feed to a region, beyond what it lacks.
+type regionState struct {
+	// noted is the frontier in the leader's last note, and noteDue says to write another.
+	noted   row.Version
+	noteDue bool
+	// trackedFrom: the feed has seen every change above this version.
+	trackedFrom row.Version
+	// detoured is whether another region feeds this one.
+	detoured debounce.Value[bool]
+}
+
+// regionStates has an entry for a feed from the first time that it is asked for one.
+type regionStates map[*replica.RegionFeed]*regionState
+
+func (s regionStates) of(region *replica.RegionFeed) *regionState {
+	if s[region] == nil {
+		s[region] = &regionState{}
+	}
+	return s[region]
+}
+
+// addRegions gives new contents a feed to each site.
+func addRegions(contents *replica.Contents, sites []string) regionStates {
+	states := regionStates{}
+	for _, site := range sites {
+		states.of(contents.AddRegion(site)).trackedFrom = contents.Partition.Rows.Frontier
+	}
+	return states
+}
+
+// noteEvery is the longest between notes, which also tell followers when they are warm.
+const noteEvery = 5 * time.Second
+
+// TakeNote returns what the leader has fed since the last call, or nil.
+// It belongs in the group's log, from which every member calls ApplyNote.
+func (c *Copy) TakeNote() []byte {
+	c.Lock()
+	defer c.Unlock()
+	note := &wire.Note{Author: c.Options.Self.Incarnation}
+	for _, region := range c.Regions {
+		if rows := region.Feed.TakeDeliveries(); rows != nil || c.regions.of(region).noteDue {
+			note.Deliveries = append(note.Deliveries, &wire.Delivery{Region: region.Site, Frontier: uint64(region.Feed.Frontier()), Rows: rows})
+		}
+		c.regions.of(region).noteDue = false
+	}
+	if len(note.Deliveries) == 0 {
+		return nil
+	}
+	encoded, _ := proto.Marshal(note) // fails only on a site name that the configuration would refuse
+	return encoded
+}
+
+// ApplyNote brings a follower's feeds in step with its leader's.
+// A note is only a hint, so one that cannot be used is ignored.
+func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
+	var note wire.Note
+	if proto.Unmarshal(encoded, &note) != nil || note.Author == c.Options.Self.Incarnation {
+		return
+	}
+	c.Lock()
+	defer c.Unlock()
+	if c.Closed() || c.leading {
+		return
+	}
+	for _, delivery := range note.Deliveries {
+		if slices.Contains(c.node.options.Regions, delivery.Region) {
+			region := c.RegionFor(delivery.Region, row.Version(delivery.Frontier))
+			region.Feed.ApplyDeliveries(now, delivery.Rows)
+			c.regions.of(region).noted = row.Version(delivery.Frontier)
+			if len(delivery.Rows) > 0 {
+				region.LastFed = now
+			}
+		}
+	}
+}
+
+// Warm reports whether this copy could take over the feeds with their bases
+// and deadlines: whether it has seen every change that a region still lacks.
+// A region that is away does not hold that up for longer than the bound.
+func (c *Copy) Warm(now time.Duration) bool {
+	c.RLock()
+	defer c.RUnlock()
+	if c.Closed() || now-c.trackedSince > c.Bound() {
+		return true
+	}
+	for _, state := range c.regions {
+		if state.noted < state.trackedFrom {
+			return false
+		}
+	}
+	return true
+}
+
+// Tick is part of replica.Policy.
+func (c *Copy) Tick(now time.Duration, peers []*replica.Peer, next *replica.Offer) {
+	c.dropDetouredRegions(now, peers)
+	if c.leading && now >= c.nextNote {
+		c.nextNote = now + noteEvery
+		for _, region := range c.Regions {
+			c.regions.of(region).noteDue = true
+		}
+	}
+	next.Feeds.AddIf(c.leading, c.ID)
+}
+
+// dropDetouredRegions frees the feeds to regions that import this partition through another region.
+func (c *Copy) dropDetouredRegions(now time.Duration, peers []*replica.Peer) {
+	var latest time.Duration
+	for _, region := range c.Regions {
+		if region.Session != nil {
+			region.LastFed = now
+		}
+		latest = max(latest, region.LastFed)
+	}
+	// If another region feeds one, our belief about that would only grow wrong. But
+	// the feed last used is kept: whichever region comes next will need its bases.
+	// A region that is back from a cut is given time to return to us, and to the bases and deadlines kept for it.
+	for _, region := range slices.Clone(c.Regions) {
+		detours := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == region.Site && peer.Offered().Detours(c.ID) })
+		if c.regions.of(region).detoured.Follow(now, detours && region.LastFed < latest, replica.Reconnection) {
+			c.RemoveRegion(region)
+			delete(c.regions, region)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+)
+
+// relayCopy is a relay's replica.Policy.
+type relayCopy struct {
+	*serving.Copy
+	node *Node
+	// relays names the region's relays of this partition, the preferred one first.
+	relays []string
+	// awaited is the time that some host needs the frontier to pass, or zero.
+	awaited time.Duration
+
+	sources
+	refilling
+	reads
+}
+
+func newRelayCopy(now time.Duration, node *Node, base *replica.Copy) *relayCopy {
+	return &relayCopy{
+		Copy: serving.NewCopy(now, base), node: node, relays: node.options.Relays(base.ID),
+		reads: reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID))},
+	}
+}
+
+func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica.Offer) {
+	c.Verify(now)
+	c.subscribeToSibling(now, peers)
+	c.tickRefill(now)
+	c.chooseImport(now, peers)
+	c.ExpireRegions(now)
+	c.reportLookups(now)
+	c.recallLookups(now)
+	c.offerOnward(now, next)
+	if in := c.RemoteInbound(); in != nil {
+		in.Hurry(now, c.awaited)
+	}
+}
+
+// subscribe asks another relay, or an origin node, for this partition.
+func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
+	c.Subscribe(now, peer, func(in *replica.Inbound, request *wire.Subscribe) {
+		seesSibling := slices.ContainsFunc(c.Inbound, func(other *replica.Inbound) bool { return c.isOurRelay(other.Peer) })
+		request.Preferred = c.preferred() && seesSibling
+		if !peer.Local() && c.wantsRefill() {
+			in.Refill = &refill{copy: c, in: in}
+			request.CheckSecret = c.node.options.Secret[:]
+		}
+	})
+}
+
+// Admit feeds any relay, and the hosts of this region. Hosts never talk across regions.
+func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe, _ history.Position) bool {
+	return peer.Remote.Role == replica.Relay || peer.Remote.Role == replica.Host && peer.Local()
+}
+
+func (c *relayCopy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
+
+// HandleHurry passes a host's request on to the site that we import from, on the next tick.
+// Another region's request is about our own feed to it.
+func (c *relayCopy) HandleHurry(now time.Duration, out *replica.Outbound) {
+	if out.Peer.Remote.Role == replica.Host {
+		c.awaited = now
+	} else {
+		out.Sender.Hurry(now)
+	}
+}
+
+func (c *relayCopy) HandleOther(peer *replica.Peer, context feed.Context, message *wire.Message) {
+	switch {
+	case peer.Remote.Role == replica.Origin && message.GetQuestion() != nil:
+		c.answer(context.Now, c.SessionOf(peer, message), message.GetQuestion())
+	case peer.Remote.Role == replica.Host:
+		c.handleFetched(peer, context, message)
+	}
+}
+
+// answer tells an origin node about one row, for an operator.
+func (c *relayCopy) answer(now time.Duration, asked replica.Session, question *wire.Question) {
+	// A relay keeps a feed for a while after another site has taken over, and nothing waits in that.
+	fed := slices.DeleteFunc(slices.Clone(c.Regions), func(region *replica.RegionFeed) bool { return region.Session == nil })
+	asked.PostIfRoom(&wire.Message{Body: &wire.Message_Answer{Answer: c.DescribeRow(now, question, fed)}})
+}
+
+// HandleDisconnect has nothing to do: the next tick sees that the peer has gone.
+func (c *relayCopy) HandleDisconnect(*replica.Peer) {}
+
+func (c *relayCopy) Describe(now time.Duration, status *replica.CopyStatus) {
+	c.Copy.Describe(now, status)
+	if c.importing {
+		status.ImportsFrom = c.route.Current()
+	}
+}

@@ -1,0 +1,81 @@
+// Package importer is a relay: it brings partitions into a region, and feeds them to the region's other nodes.
+//
+// Its copies are those of package serving, so a relay can answer lookups like any host. What it adds:
+//
+//   - source.go decides which of a partition's relays imports it, and from which node of which site;
+//   - diversion.go goes round a slow link;
+//   - refill.go takes lost rows back from a host, if the sender vouches for them;
+//   - reads.go passes the region's lookups on to the sender.
+package importer
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/feeding/share"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// Options is fixed for the life of a relay.
+type Options struct {
+	replica.Options
+	// Relays names the region's relays of a partition, the preferred one first.
+	Relays func(partition.ID) []string
+	// Route picks the site to import a partition from; see route.Plan.Choose.
+	Route func(partition.ID, route.View) route.Choice
+	// NoRefill has the relay take no rows from hosts, at the price of fetching lost rows from afar.
+	NoRefill bool
+	// Secret keys the sums by which a host's rows are checked. No host may be able to guess it.
+	Secret [32]byte
+	// Inherits names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	Inherits map[string]string
+}
+
+// Node is a relay's copies and peers.
+type Node struct {
+	*serving.Node
+	Senders *share.Senders
+	Loans   *share.Loans
+
+	options Options
+	traffic traffic
+	flaps   flaps
+}
+
+// New returns a relay that holds no partition yet.
+func New(options Options) *Node {
+	n := &Node{
+		Senders: share.NewSenders(options.Self.Site),
+		Loans:   share.NewLoans(options.Self.Name, options.Inherits),
+		options: options,
+		traffic: traffic{slowUntil: map[string]time.Duration{}},
+		flaps:   flaps{target: options.Target, byNode: map[string]breaks{}},
+	}
+	n.Node = serving.NewNode(options.Options, replica.Hooks{
+		NewPolicy: func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
+		Direction: direction,
+		Peers:     []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}},
+		AfterTick: n.afterTick,
+	})
+	return n
+}
+
+func direction(remote replica.Identity) replica.Direction {
+	switch remote.Role {
+	case replica.Origin:
+		return replica.Upstream
+	case replica.Relay:
+		return replica.Alongside
+	default:
+		return replica.Downstream
+	}
+}
+
+func (n *Node) afterTick(now time.Duration) {
+	n.traffic.endTick()
+	for base := range n.Copies {
+		base.Policy.(*relayCopy).countOwnLookups(now)
+	}
+}

@@ -1,0 +1,176 @@
+// Package mux multiplexes the sessions of many partitions onto one connection.
+//
+// A connection carries frames. Each has a header, then the small messages that were posted
+// to the outbox, and then rows. Rows are pulled, not pushed: a [Stream] that has something to
+// send asks for a turn, and its [Session] chooses the rows only when the frame can leave. So
+// nothing grows stale in a buffer, however slow the link.
+//
+// Both ends send pings. A ping is a time on its sender's clock, and a frame that echoes it was
+// made after that time. Proofs of freshness and leases are dated by those echoes.
+//
+// The package knows nothing of copies or of roles. All else that a frame says is the [Endpoint]'s business.
+package mux
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Endpoint is the node at this end of a connection. No lock of the Conn is held while it is called.
+type Endpoint interface {
+	// WriteHeader adds to a frame that has its ping and its posted messages, and no rows yet.
+	WriteHeader(turn Turn, frame *wire.Frame)
+	// WriteTrailer adds what must be no older than the frame's rows.
+	WriteTrailer(frame *wire.Frame)
+	// ReadFrame takes in a frame that is within the limits. pingSent is when the
+	// ping that it echoes left this node, or frontier.Never.
+	ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error
+}
+
+// Options is fixed for the life of a connection.
+type Options struct {
+	// Name and Incarnation are those of the remote node.
+	Name        string
+	Incarnation uint64
+	// Serving says that lookups wait while the remote node applies a frame, so that frames must be small.
+	Serving bool
+	// MaxReport is the size of the largest status report that the remote node may send.
+	MaxReport int
+
+	Partitions int
+	// Target is the staleness target.
+	Target time.Duration
+}
+
+// Conn is one end of a connection. Receive and Next may run at the same time, but neither beside itself.
+// The other methods are safe for concurrent use.
+type Conn struct {
+	options  Options
+	endpoint Endpoint
+	wake     func()
+	opened   time.Duration
+	// quietUntil is when the first frame may be sent.
+	quietUntil time.Duration
+	// heard is when the last frame arrived.
+	heard atomic.Int64
+
+	// Only Next uses these.
+	credit layerCredit
+	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
+	promisedAge time.Duration
+
+	mu sync.Mutex
+	// outbox is the small messages that go ahead of rows.
+	outbox  []*wire.Message
+	streams []*Stream
+	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
+	queues [lanes][]*Stream
+	round  [lanes]uint64
+	// rate is the connection's share of its link, at the last call of Next.
+	rate float64
+	// ping is the last one received.
+	ping        uint64
+	pingArrived time.Duration
+	nextPing    time.Duration
+}
+
+// New returns a connection that has just opened. wake, which must not block, says that Next may have something to send.
+func New(now time.Duration, options Options, endpoint Endpoint, wake func()) *Conn {
+	return &Conn{options: options, endpoint: endpoint, wake: wake, opened: now, nextPing: now}
+}
+
+// StayQuietUntil holds back every frame until some time. Call it before the first Next.
+func (c *Conn) StayQuietUntil(at time.Duration) { c.quietUntil = at }
+
+// Wake says that the endpoint has something for the next frame's header.
+func (c *Conn) Wake() { c.wake() }
+
+// Tick wakes the connection if a ping is due.
+func (c *Conn) Tick(now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now >= c.nextPing {
+		c.wake()
+	}
+}
+
+// Silence returns how long ago the last frame arrived.
+func (c *Conn) Silence(now time.Duration) time.Duration { return now - time.Duration(c.heard.Load()) }
+
+// LastAlive returns when the last frame arrived, or else when the connection opened.
+func (c *Conn) LastAlive() time.Duration { return max(c.opened, time.Duration(c.heard.Load())) }
+
+// Rate returns the bytes a second that the connection was last allowed to send.
+func (c *Conn) Rate() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rate
+}
+
+// Receive takes in a frame. After an error, close the connection.
+func (c *Conn) Receive(now time.Duration, encoded []byte) error {
+	var frame wire.Frame
+	if err := c.decodeFrame(encoded, &frame); err != nil {
+		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
+	}
+	if max(frame.Echo, frame.Backing.GetPing()) > c.PingAt(now) {
+		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", c.options.Name)
+	}
+	c.heard.Store(int64(now))
+	if c.outboxOverflows() {
+		return errors.New(c.options.Name + " asks faster than it reads the answers")
+	}
+	if frame.Ping != 0 {
+		c.receivePing(now, frame.Ping)
+	}
+	pingSent := frontier.Never
+	if frame.Echo != 0 {
+		pingSent = c.SentAt(frame.Echo)
+	}
+	return c.endpoint.ReadFrame(now, &frame, pingSent)
+}
+
+// receivePing gives every stream a turn, since each owes the ping a Progress.
+func (c *Conn) receivePing(now time.Duration, ping uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ping = ping
+	c.pingArrived = now
+	for _, stream := range c.streams {
+		c.enqueue(stream, RowLane)
+	}
+}
+
+// PingAt returns the ping that stands for a time.
+func (c *Conn) PingAt(now time.Duration) uint64 {
+	return uint64(max(0, now-c.opened)/time.Microsecond) + 1
+}
+
+// SentAt is the inverse of PingAt.
+func (c *Conn) SentAt(ping uint64) time.Duration {
+	return c.opened + time.Duration(ping-1)*time.Microsecond
+}
+
+// Post sends a message ahead of all rows.
+func (c *Conn) Post(message *wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outbox = append(c.outbox, message)
+	c.wake()
+}
+
+// PostIfRoom is Post for a message that may be lost.
+func (c *Conn) PostIfRoom(message *wire.Message) {
+	c.mu.Lock()
+	room := len(c.outbox) < 16+2*c.options.Partitions
+	c.mu.Unlock()
+	if room {
+		c.Post(message)
+	}
+}

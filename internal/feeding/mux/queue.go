@@ -1,0 +1,149 @@
+package mux
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Lane is one of the two queues in which streams wait. Dense layers go ahead of every partition's rows.
+type Lane int
+
+// The lanes.
+const (
+	RowLane Lane = iota
+	LayerLane
+	lanes
+)
+
+// A connection's streams take turns of equal size, and so share its budget evenly, unless some are late.
+//
+// Turns go in order of round, which is a count and not a time. A stream that joins a queue
+// gets its turn evenWait rounds later. Once its rows are past the target, that wait halves
+// each time they fall a further step behind. So a partition that has changed its sender, and whose whole
+// backlog is due at once, borrows the others' time.
+const (
+	// LateSteps is the most steps that a stream can be behind.
+	LateSteps = 6
+	evenWait  = 1 << LateSteps
+)
+
+// Session is the sending end of a session, as a connection sees it.
+type Session interface {
+	// Take appends the messages of one turn. If there is more to send, it asks its Stream for another.
+	Take(turn Turn, messages []*wire.Message) []*wire.Message
+}
+
+// Stream is a session's place on a connection. Its fields are guarded by the connection's lock.
+type Stream struct {
+	conn    *Conn
+	session Session
+	// waiting says whether the stream is in each lane's queue, and round when its turn there comes.
+	waiting [lanes]bool
+	round   [lanes]uint64
+	// late and onlyWayOut are as SetLateness left them.
+	late       int
+	onlyWayOut bool
+}
+
+// Attach adds a session, which gets a turn after every ping, and whenever it asks for one.
+func (c *Conn) Attach(session Session) *Stream {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stream := &Stream{conn: c, session: session}
+	c.streams = append(c.streams, stream)
+	return stream
+}
+
+// Detach removes the stream. A turn that has already begun may still call its session.
+func (s *Stream) Detach() {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isThis := func(other *Stream) bool { return other == s }
+	c.streams = slices.DeleteFunc(c.streams, isThis)
+	for lane := range lanes {
+		c.queues[lane] = slices.DeleteFunc(c.queues[lane], isThis)
+	}
+}
+
+// RequestTurns puts the stream in the queue for rows, for layers, or for both.
+func (s *Stream) RequestTurns(rows, layers bool) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if rows {
+		s.conn.enqueue(s, RowLane)
+	}
+	if layers {
+		s.conn.enqueue(s, LayerLane)
+	}
+}
+
+// SetLateness says how many steps the stream is behind, from 0 to LateSteps,
+// and whether it is the only way by which its rows leave this site.
+func (s *Stream) SetLateness(steps int, onlyWayOut bool) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.late = steps
+	s.onlyWayOut = onlyWayOut
+}
+
+// Weight returns the connection's claim on budgets that it shares: one for each partition that is waiting
+// to send. A late one counts for more if this is its only way out, since its backlog is then every region's.
+func (c *Conn) Weight() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	weight := 0
+	for _, stream := range c.queues[RowLane] {
+		if stream.onlyWayOut {
+			weight += 1 << (stream.late / 2) // gently, or the pings of other connections would wait too long
+		} else {
+			weight++
+		}
+	}
+	return max(weight, len(c.queues[LayerLane]))
+}
+
+// waiting returns how many partitions are waiting to send.
+func (c *Conn) waiting() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(len(c.queues[RowLane]), len(c.queues[LayerLane]))
+}
+
+// enqueue needs the connection's lock.
+func (c *Conn) enqueue(stream *Stream, lane Lane) {
+	if stream.waiting[lane] {
+		return
+	}
+	stream.waiting[lane] = true
+	stream.round[lane] = c.round[lane] + evenWait>>stream.late
+	queue := c.queues[lane]
+	place := sort.Search(len(queue), func(i int) bool { return queue[i].round[lane] > stream.round[lane] })
+	c.queues[lane] = slices.Insert(queue, place, stream)
+	c.wake()
+}
+
+// dequeue returns the stream whose turn it is, or nil, and fills in that turn.
+func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rows, layers := len(c.queues[RowLane]), len(c.queues[LayerLane])
+	switch {
+	case layers > 0 && (rows == 0 || c.credit.bytes > 0):
+		turn.Lane = LayerLane
+	case rows > 0:
+		turn.Lane = RowLane
+	default:
+		return nil
+	}
+	turn.Pace.BytesPerSecond = bytesPerSecond / float64(max(1, rows))
+	queue := c.queues[turn.Lane]
+	stream := queue[0]
+	queue[0] = nil
+	c.queues[turn.Lane] = queue[1:]
+	stream.waiting[turn.Lane] = false
+	c.round[turn.Lane] = stream.round[turn.Lane]
+	return stream
+}

@@ -1,0 +1,140 @@
+package mux
+
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Turn is a session's chance to send.
+type Turn struct {
+	Lane Lane
+	Now  time.Duration
+	Pace feed.Pace
+	// Ping is the last one that the connection received, or zero.
+	Ping        uint64
+	PingArrived time.Duration
+}
+
+const (
+	// A turn lasts about turnTime. Below minTurnBytes, headers would take over half a percent.
+	turnTime     = 4 * time.Millisecond
+	minTurnBytes = 6 << 10
+	maxTurnBytes = 64 << 10
+	// Behind a backlog every byte of header costs freshness, and so does a row's wait for its
+	// turn to arrive whole. Together they cost least at the geometric mean of balanceBytes and
+	// what the connection carries while the oldest row waits. See journal/the-last-bytes.md.
+	balanceBytes = 10
+	// On a thin link turns shrink further, down to tinyTurnBytes, so that each
+	// partition has this many in a staleness target and can meet its deadlines.
+	turnsPerTarget = 40
+	tinyTurnBytes  = 1 << 10
+	// A serving node applies a turn's rows under one lock, which its lookups wait for.
+	servingTurnBytes = 16 << 10
+
+	// Pings pace Progress, so each hop adds up to this much to a frontier's proved age.
+	maxPingEvery   = 500 * time.Millisecond
+	pingsPerTarget = 120
+)
+
+// PingEvery returns the time between pings, for a staleness target.
+func PingEvery(target time.Duration) time.Duration { return min(maxPingEvery, target/pingsPerTarget) }
+
+// Next appends one frame to dst, or nothing if there is nothing to send. Call
+// it only when the frame can leave at once. bytesPerSecond is the connection's
+// share of its link, or +Inf.
+func (c *Conn) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte {
+	if now < c.quietUntil {
+		return dst
+	}
+	goal := c.turnBytes(bytesPerSecond)
+	if c.options.Serving {
+		goal = min(goal, servingTurnBytes)
+	}
+	turn := Turn{Now: now, Pace: feed.Pace{Bytes: goal, Serving: c.options.Serving}}
+	frame := c.beginFrame(&turn, bytesPerSecond)
+	c.endpoint.WriteHeader(turn, frame)
+	c.credit.earn(now, bytesPerSecond, c.options.Target)
+	// A turn is cut by an estimate, so one that falls a little short also ends the frame.
+	for size := proto.Size(frame); size < goal/2; {
+		stream := c.dequeue(&turn, bytesPerSecond)
+		if stream == nil {
+			break
+		}
+		before := len(frame.Messages)
+		frame.Messages = stream.session.Take(turn, frame.Messages)
+		for _, message := range frame.Messages[before:] {
+			size += proto.Size(message)
+			if c.options.Serving && message.GetDigests() != nil {
+				size = goal // few bytes, but a frame's worth of work
+			}
+			c.credit.spend(len(message.GetPiece().GetData()))
+			if message.GetProgress() != nil {
+				frame.Echo = turn.Ping
+				frame.Incarnation = c.options.Incarnation
+			}
+		}
+	}
+	c.endpoint.WriteTrailer(frame)
+	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, frame) // fails only on a string, and a frame has none
+	return dst
+}
+
+// SetPromisedAge tells the connection how old the frontier in a Progress is. The longer
+// the backlog, the larger the turns. Only a session may call it, during its turn.
+func (s *Stream) SetPromisedAge(age time.Duration) { s.conn.promisedAge = age }
+
+func (c *Conn) turnBytes(bytesPerSecond float64) int {
+	if math.IsInf(bytesPerSecond, 1) {
+		return maxTurnBytes
+	}
+	balanced := math.Sqrt(balanceBytes * bytesPerSecond * min(max(c.promisedAge, 0), c.options.Target).Seconds())
+	usual := min(max(bytesPerSecond*turnTime.Seconds(), balanced, minTurnBytes), maxTurnBytes)
+	timely := bytesPerSecond * (c.options.Target / turnsPerTarget).Seconds() / float64(max(1, c.waiting()))
+	return int(min(usual, max(timely, tinyTurnBytes)))
+}
+
+// beginFrame returns a frame with the ping and the posted messages that are due, and tells the turn of the last ping received.
+func (c *Conn) beginFrame(turn *Turn, bytesPerSecond float64) *wire.Frame {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rate = bytesPerSecond
+	turn.Ping, turn.PingArrived = c.ping, c.pingArrived
+	frame := &wire.Frame{}
+	if turn.Now >= c.nextPing {
+		frame.Ping = c.PingAt(turn.Now)
+		c.nextPing = turn.Now + PingEvery(c.options.Target)
+	}
+	size := 0
+	for len(c.outbox) > 0 && size < turn.Pace.Bytes {
+		frame.Messages = append(frame.Messages, c.outbox[0])
+		size += proto.Size(c.outbox[0])
+		c.outbox[0] = nil
+		c.outbox = c.outbox[1:]
+	}
+	return frame
+}
+
+// layerCredit lets a dense layer go first without letting a stream of them
+// starve rows: over time, layers get at most half of a busy connection.
+type layerCredit struct {
+	bytes  float64
+	earned time.Duration
+	primed bool
+}
+
+func (c *layerCredit) earn(now time.Duration, bytesPerSecond float64, target time.Duration) {
+	rate := min(bytesPerSecond, math.MaxUint32)
+	limit := rate * (target / 20).Seconds()
+	if !c.primed {
+		c.primed, c.bytes, c.earned = true, limit, now
+	}
+	c.bytes, c.earned = min(limit, c.bytes+rate/2*(now-c.earned).Seconds()), now
+}
+
+// spend runs up no debt for pieces that went while no row was waiting.
+func (c *layerCredit) spend(bytes int) { c.bytes = max(c.bytes-float64(bytes), -maxTurnBytes) }

@@ -1,0 +1,162 @@
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+const (
+	// pingsOfSilence is how many of a relay's pings a host may miss before it turns to the others.
+	pingsOfSilence = 3
+	// ticksPerPing is low because all that a host does on a tick is paced by pings
+	// or slower, and waking is most of what an idle process costs.
+	ticksPerPing = 4
+	// checkedRows is how many rows one check covers. It is small, because lookups wait for it.
+	checkedRows = 512
+	// hurryAfter is how long a host that has just started gives its other relays to connect.
+	hurryAfter = 2 * time.Second
+)
+
+// HostOptions is fixed for the life of a plain host.
+type HostOptions struct {
+	replica.Options
+	// Relays names the region's relays of a partition, the preferred one first.
+	Relays func(partition.ID) []string
+}
+
+// NewHost returns a plain host, which takes rows only from its region's relays. It holds no partition yet.
+func NewHost(options HostOptions) *Node {
+	var n *Node
+	n = NewNode(options.Options, replica.Hooks{
+		NewPolicy: func(now time.Duration, base *replica.Copy) replica.Policy {
+			return &hostCopy{Copy: NewCopy(now, base), relays: options.Relays(base.ID)}
+		},
+		Direction: func(remote replica.Identity) replica.Direction {
+			if remote.Role == replica.Host {
+				return replica.Alongside
+			}
+			return replica.Upstream
+		},
+		AfterTick: func(now time.Duration) {
+			for base := range n.Copies {
+				base.Policy.(*hostCopy).reportSamples(now)
+			}
+		},
+		TickEvery:   mux.PingEvery(options.Target) / ticksPerPing,
+		CheckedRows: checkedRows,
+	})
+	return n
+}
+
+// hostCopy is a plain host's replica.Policy.
+type hostCopy struct {
+	*Copy
+	// relays names the region's relays of this partition.
+	relays []string
+	// caughtUpWith names the restored relays that the copy has caught up with since it started.
+	caughtUpWith []string
+	// blocked is whether the copy has all that its connected relays can give.
+	blocked debounce.Value[bool]
+}
+
+func (c *hostCopy) Tick(now time.Duration, peers []*replica.Peer, _ *replica.Offer) {
+	c.Verify(now)
+	c.followImporter(now, peers)
+	c.hurryIfBlocked(now)
+}
+
+func (c *hostCopy) isOurRelay(peer *replica.Peer) bool {
+	return peer.Local() && peer.Remote.Role == replica.Relay && slices.Contains(c.relays, peer.Remote.Name)
+}
+
+// followImporter has a host take rows from the relay that imports them. Any other has
+// only what that one gave it, so it stands by: connected, but with no session.
+//
+// In any doubt the host takes from all, and it leaves one only once it has caught up with
+// the importer. So a wrong guess costs work, and never rows.
+func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
+	// Until it is restored, a host needs the word of every relay that may have fed it.
+	served := c.Restored() && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool {
+		alive := in.Peer.Silence(now) <= pingsOfSilence*mux.PingEvery(c.Options.Target)
+		return alive && in.Receiver.Drained && in.Peer.Offered().Imports(c.ID)
+	})
+	for _, peer := range peers {
+		if !c.isOurRelay(peer) {
+			continue
+		}
+		if !served || peer.Offered().Imports(c.ID) {
+			c.Subscribe(now, peer, nil)
+		} else if in := c.InboundFrom(peer); in != nil {
+			c.Unsubscribe(in)
+		}
+	}
+}
+
+// HandleProgress has a host's faster way to be restored. Whatever it served came from one of its
+// relays, so it is enough to catch up with each of them. That relay must be restored itself: one that has
+// just come back with an old disk may lack rows that it once fed to this host.
+//
+// A relay has no such way, since it may have fed rows that only the origin still has.
+func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
+	relay := in.Peer.Remote.Name
+	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
+		c.caughtUpWith = append(c.caughtUpWith, relay)
+		if len(c.caughtUpWith) == len(c.relays) {
+			c.BecomeRestored()
+		}
+	}
+	c.Observe(now)
+}
+
+func (c *hostCopy) HandleDamage(now time.Duration) {
+	c.Copy.HandleDamage(now)
+	c.caughtUpWith = nil
+}
+
+// hurryIfBlocked is for a host that cannot catch up with every relay, because one is down. It must wait
+// for its frontier to pass its start. On a full link that takes a whole target, but only because the
+// origin leaves cold rows until their deadlines. So the host asks for them now, by way of the relay
+// that imports. That changes the order of rows and nothing else.
+func (c *hostCopy) hurryIfBlocked(now time.Duration) {
+	receiving := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return !in.Receiver.Drained })
+	blocked := c.blocked.Follow(now, len(c.Inbound) > 0 && !receiving, hurryAfter)
+	if !blocked || c.Restored() {
+		return
+	}
+	for _, in := range c.Inbound {
+		in.Hurry(now, c.Started())
+	}
+}
+
+// reportSamples tells the relays that feed the copy what has been looked up. It is called without the lock.
+func (c *hostCopy) reportSamples(now time.Duration) {
+	reports := c.TakeSamples(now)
+	if len(reports) == 0 {
+		return
+	}
+	c.RLock()
+	defer c.RUnlock()
+	for _, in := range c.Inbound {
+		in.PostReads(reports)
+	}
+}
+
+// Admit lets a relay of the region fetch rows that it has lost. The relay does not trust them; see importer/refill.go.
+func (c *hostCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe, _ history.Position) bool {
+	return peer.Local() && peer.Remote.Role == replica.Relay
+}
+
+// A host sends only in those fetches, which it serves in any order, and it has no business outside its sessions.
+
+func (c *hostCopy) HandleHurry(time.Duration, *replica.Outbound)              {}
+func (c *hostCopy) HandleReads(time.Duration, *replica.Outbound, *wire.Reads) {}
+func (c *hostCopy) HandleOther(*replica.Peer, feed.Context, *wire.Message)    {}
+func (c *hostCopy) HandleDisconnect(*replica.Peer)                            {}

@@ -1,0 +1,96 @@
+// Package serving answers lookups from a node's copies, and decides when it may.
+//
+// A copy may answer only if it can prove two things:
+//
+//   - It is restored: it holds all that it may have served before its last start, so no row goes backward.
+//   - It is fresh: it holds every change that was published more than the staleness bound ago.
+//
+// # How a restarted host becomes ready
+//
+// The host loads its checkpoints. They prove neither thing, since the disk may be an old one,
+// so each copy starts as [Restoring] (ready.go) and refuses. Each subscribes to all of its
+// partition's relays (host.go). A session first compares the two copies, then streams what the
+// host lacks, and is then caught up (package feed). Along the way the relay sends Progress messages,
+// which move the copy's frontier, and date it by the origin's marks (package frontier).
+//
+// The copy is restored as soon as either of these holds:
+//
+//  1. It has caught up with every one of its relays, while that relay was itself restored.
+//     Whatever the host served came from one of them. This takes moments; see hostCopy.HandleProgress.
+//  2. Its frontier is proved to cover all that was published before the start. This needs only
+//     one relay, but also the origin; see [Copy.Observe]. A host that is left waiting for it asks for the
+//     missing rows ahead of their deadlines; see hostCopy.hurryIfBlocked.
+//
+// A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
+// The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
+//
+// # Hosts and relays
+//
+// [Node] and [Copy] are what any node needs in order to answer, whoever feeds it.
+// [NewHost] adds a plain host's choice of relays, and package importer adds a relay's.
+package serving
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// Node is the copies and peers of a node that can answer lookups.
+type Node struct {
+	*replica.Node
+	// lookups counts them, to vary which rows are sampled.
+	lookups atomic.Uint64
+}
+
+// NewNode returns a node that holds no partition yet. Each policy that the hooks make must embed a *Copy.
+func NewNode(options replica.Options, hooks replica.Hooks) *Node {
+	return &Node{Node: replica.New(options, hooks)}
+}
+
+// Hold returns the node's copy of a partition, starting an empty one if it has none.
+func (n *Node) Hold(now time.Duration, id partition.ID) *Copy { return copyOf(n.Node.Hold(now, id)) }
+
+// Copy returns the node's copy of a partition, or nil.
+func (n *Node) Copy(id partition.ID) *Copy { return copyOf(n.Node.Copy(id)) }
+
+// Ready returns nil if every copy may answer, and otherwise the first *NotReady.
+func (n *Node) Ready(now time.Duration) error {
+	for base := range n.Copies {
+		if err := copyOf(base).Ready(now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Copy is a copy that can answer lookups. It is the part of a replica.Policy that hosts and relays share.
+//
+// Ready, Scan and TakeSamples take the lock. The other methods are for the policy, which holds it.
+type Copy struct {
+	*replica.Copy
+	readiness
+	sampling
+}
+
+// NewCopy returns a copy that is Restoring.
+func NewCopy(now time.Duration, base *replica.Copy) *Copy {
+	return &Copy{
+		Copy:      base,
+		readiness: readiness{recovery: restoring, started: now},
+		sampling:  sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
+	}
+}
+
+// servingCopy lets copyOf find a Copy inside whichever policy embeds it.
+func (c *Copy) servingCopy() *Copy { return c }
+
+func copyOf(base *replica.Copy) *Copy {
+	if base == nil {
+		return nil
+	}
+	return base.Policy.(interface{ servingCopy() *Copy }).servingCopy()
+}

@@ -1,0 +1,143 @@
+// Package share settles who may spend a site's budgets, and how much of them. Package budget then holds each node to its share.
+//
+// [Senders] counts the nodes that divide the budgets. [Loans] and [Witness] let a relay spend
+// the share of one that cannot. Each speaks in the headers of the frames that a node sends anyway.
+package share
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// A site's nodes divide its budgets by how many they are. While an operator adds or
+// removes one, their files disagree on that. So a node tells each peer how many it
+// knows of in that peer's site, listed or connected, and each goes by the highest count
+// that it hears. Nodes that have one peer in common then leave room for each other.
+
+// Notice is how long a node ignores a peer that it does not list, while the others of that site make room.
+const Notice = time.Second
+
+// mostGrowth is how many times its own count a node believes of a peer. Each sender is set
+// some of every budget aside, so one relay that claimed millions would stop all the origin's links.
+const mostGrowth = 3
+
+// Senders counts the origin nodes or relays of each site. It is safe for concurrent use.
+type Senders struct {
+	site string
+
+	mu     sync.Mutex
+	listed map[string][]string // by site
+	counts map[string]uint32   // by site
+	// peers are the connected nodes that are not hosts.
+	peers map[*replica.Peer]*exchanged
+}
+
+// exchanged is the last counts that went over one connection.
+type exchanged struct {
+	// heard is the peer's count of our site, and told is ours of its site.
+	heard, told uint32
+}
+
+// NewSenders returns the count of a node in some site.
+func NewSenders(site string) *Senders {
+	return &Senders{site: site, peers: map[*replica.Peer]*exchanged{}}
+}
+
+// Hooks joins the count to a node's connections.
+func (s *Senders) Hooks() replica.PeerHooks {
+	return replica.PeerHooks{
+		Connected: s.connected, Disconnected: s.disconnected,
+		HasNews: s.hasNews, WriteHeader: s.writeHeader, ReadHeader: s.readHeader,
+	}
+}
+
+// Set names the origin nodes or relays of each site, as this node's file lists them.
+func (s *Senders) Set(bySite map[string][]string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listed = bySite
+	s.recount()
+}
+
+// Count returns how many nodes may be spending the budgets of this node's site.
+func (s *Senders) Count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.counts[s.site]
+	most := known
+	for _, counts := range s.peers {
+		most = max(most, min(counts.heard, known*mostGrowth))
+	}
+	return int(most)
+}
+
+func (s *Senders) connected(now time.Duration, peer *replica.Peer) {
+	if peer.Remote.Role == replica.Host {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isUnlisted(peer.Remote) {
+		peer.StayQuietUntil(now + Notice)
+	}
+	s.peers[peer] = &exchanged{}
+	s.recount()
+}
+
+func (s *Senders) disconnected(peer *replica.Peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.peers, peer)
+	s.recount()
+}
+
+// recount follows each change to the lists or to the peers.
+func (s *Senders) recount() {
+	s.counts = map[string]uint32{}
+	for site, names := range s.listed {
+		s.counts[site] = uint32(len(names))
+	}
+	for peer := range s.peers {
+		if s.isUnlisted(peer.Remote) {
+			s.counts[peer.Remote.Site]++
+		}
+	}
+}
+
+func (s *Senders) isUnlisted(remote replica.Identity) bool {
+	names, known := s.listed[remote.Site]
+	return known && !slices.Contains(names, remote.Name)
+}
+
+func (s *Senders) hasNews(peer *replica.Peer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	counts := s.peers[peer]
+	return counts != nil && counts.told != s.counts[peer.Remote.Site]
+}
+
+func (s *Senders) writeHeader(peer *replica.Peer, _ mux.Turn, frame *wire.Frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	counts := s.peers[peer]
+	if counts != nil && counts.told != s.counts[peer.Remote.Site] {
+		counts.told = s.counts[peer.Remote.Site]
+		frame.Senders = counts.told
+	}
+}
+
+func (s *Senders) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
+	if frame.Senders == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if counts := s.peers[peer]; counts != nil {
+		counts.heard = frame.Senders
+	}
+}
