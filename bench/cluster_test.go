@@ -59,7 +59,7 @@ func load(b *testing.B, p plan) *cluster {
 	c := &cluster{plan: p, b: b, table: table.Name, published: make(fingerprints, 1<<26)}
 	var err error
 	c.Cluster, err = local.Start(local.Plan{
-		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: 1, Budget: unlimited,
+		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: 1, Dedicated: true, Budget: unlimited,
 		Settings: fmt.Sprintf("cluster: bench\nstaleness: {target: %v, bound: %v}\ntables: [{name: %s, format: %s, dimension: %d}]\n%s",
 			c.real(10*time.Minute), c.real(15*time.Minute), table.Name, table.Format, table.Dimension, p.settings),
 	})

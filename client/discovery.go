@@ -63,7 +63,7 @@ func (d *discovery) addRelay(address string) error {
 	return err
 }
 
-// refresh asks every relay, since each lists only the hosts that it feeds.
+// refresh asks every relay for the hosts that it feeds, so that it depends on no one of them.
 func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	descriptions, err := d.ask(ctx)
 	if len(descriptions) == 0 {
@@ -174,7 +174,7 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		asking.Go(func() {
-			switch description, err := describe(ctx, d.relays[address]); {
+			switch description, err := askDirectory(ctx, d.relays[address], &freshetv1.DescribeRequest{OnlyOwnHosts: true}); {
 			case err != nil:
 				failures[i] = fmt.Errorf("%s: %w", address, err)
 			case description.Role != freshetv1.Role_ROLE_RELAY:

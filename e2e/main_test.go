@@ -82,7 +82,7 @@ tables:
 
 // smallest is the least that is still a cluster.
 func smallest() local.Plan {
-	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Budget: 1e9, TLS: true, Settings: settings}
+	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Dedicated: true, Budget: 1e9, TLS: true, Settings: settings}
 }
 
 // cluster is a running cluster whose failures fail a test.

@@ -177,11 +177,13 @@ func (t *trainer) checkHost(ctx context.Context, address string, as grpc.DialOpt
 	return nil
 }
 
-// awaitEqual waits until every host is bit-equal to a trainer that has stopped.
+// awaitEqual waits until every node that serves is bit-equal to a trainer that has stopped.
 func (c cluster) awaitEqual(t *trainer) {
 	c.t.Helper()
-	for _, address := range local.Addresses(c.Hosts) {
-		c.await(func() error { return t.checkHost(c.ctx, address, c.As(trust.Reader)) })
+	for region := range c.Relays {
+		for _, address := range local.Addresses(c.Serving(region)) {
+			c.await(func() error { return t.checkHost(c.ctx, address, c.As(trust.Reader)) })
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 type hostsCommand struct {
-	Relay string `required:"" placeholder:"HOST:PORT" help:"The relay whose hosts to list. Ask from inside its region: no budget covers the answer."`
+	Relay string `required:"" placeholder:"HOST:PORT" help:"Any relay of the region whose hosts to list. Ask from inside that region: no budget covers the answer."`
 	tlsFlags
 }
 

@@ -194,6 +194,8 @@ type DescribeRequest struct {
 	WithoutHosts bool `protobuf:"varint,1,opt,name=without_hosts,json=withoutHosts,proto3" json:"without_hosts,omitempty"`
 	// Has an origin node or relay answer with no tables, and so even before it knows them.
 	WithoutTables bool `protobuf:"varint,30,opt,name=without_tables,json=withoutTables,proto3" json:"without_tables,omitempty"`
+	// Has a relay list only itself and the hosts that it feeds. For callers that ask every relay.
+	OnlyOwnHosts  bool `protobuf:"varint,75,opt,name=only_own_hosts,json=onlyOwnHosts,proto3" json:"only_own_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *DescribeRequest) GetWithoutTables() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetOnlyOwnHosts() bool {
+	if x != nil {
+		return x.OnlyOwnHosts
+	}
+	return false
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -271,7 +280,8 @@ type DescribeResponse struct {
 	// The relays of the node's region, in the order of the configuration.
 	// Empty on an origin node.
 	Relays []*Node `protobuf:"bytes,12,rep,name=relays,proto3" json:"relays,omitempty"`
-	// On a relay, the hosts that it feeds: ask every relay to learn of them all.
+	// On a relay, the region's hosts, and its relays that serve. It has those of other
+	// shards from their relays, so ask every relay if some may be unable to reach each other.
 	// On a host, the host itself.
 	Hosts         []*Host `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -563,7 +573,12 @@ type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// HOST:PORT
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// A relay's shard, as in Host. A relay whose shard_count is zero has none, and holds a part of every shard.
+	ShardIndex uint32 `protobuf:"varint,75,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	ShardCount uint32 `protobuf:"varint,76,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Whether the relay answers lookups. If so, it is also listed among the hosts.
+	Serves        bool `protobuf:"varint,77,opt,name=serves,proto3" json:"serves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +625,27 @@ func (x *Node) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Node) GetShardIndex() uint32 {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return 0
+}
+
+func (x *Node) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Node) GetServes() bool {
+	if x != nil {
+		return x.Serves
+	}
+	return false
 }
 
 type Host struct {
@@ -706,10 +742,11 @@ var File_freshet_v1_directory_proto protoreflect.FileDescriptor
 const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1afreshet/v1/directory.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"]\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x83\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\x12%\n" +
-	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\"\xaa\x04\n" +
+	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\x12$\n" +
+	"\x0eonly_own_hosts\x18K \x01(\bR\fonlyOwnHosts\"\xaa\x04\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
@@ -740,10 +777,15 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x04Grid\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +
-	"finerShare\"4\n" +
+	"finerShare\"\x8e\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa4\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vshard_index\x18K \x01(\rR\n" +
+	"shardIndex\x12\x1f\n" +
+	"\vshard_count\x18L \x01(\rR\n" +
+	"shardCount\x12\x16\n" +
+	"\x06serves\x18M \x01(\bR\x06serves\"\xa4\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +

@@ -32,6 +32,9 @@ type DirectoryServiceClient interface {
 	// Describe returns the cluster's shape, as the node asked knows it. Tables, their
 	// formats and dimensions, the bound and the order of relays are as the origin recorded
 	// them, whatever the node's file says. A node that has not learned them yet answers UNAVAILABLE.
+	//
+	// A relay that serves answers as a host if it is called by the name host.freshet (the
+	// call's authority), as the clients call hosts. By any other name it answers as a relay.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 }
 
@@ -63,6 +66,9 @@ type DirectoryServiceServer interface {
 	// Describe returns the cluster's shape, as the node asked knows it. Tables, their
 	// formats and dimensions, the bound and the order of relays are as the origin recorded
 	// them, whatever the node's file says. A node that has not learned them yet answers UNAVAILABLE.
+	//
+	// A relay that serves answers as a host if it is called by the name host.freshet (the
+	// call's authority), as the clients call hosts. By any other name it answers as a relay.
 	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	mustEmbedUnimplementedDirectoryServiceServer()
 }

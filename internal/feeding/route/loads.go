@@ -67,6 +67,9 @@ func (l *loads) shares(p partition.ID, source int) [2]int {
 	if source == fromOrigin {
 		return [2]int{p.Group(l.Groups), p.Group(l.Groups) % l.Nodes}
 	}
+	if preferred := l.Regions[source].Preferred; preferred != nil {
+		return [2]int{preferred[p], 0}
+	}
 	return [2]int{p.Relays(l.Groups, l.Regions[source].Relays)[0], 0}
 }
 

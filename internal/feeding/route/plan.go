@@ -34,6 +34,9 @@ type Topology struct {
 type Region struct {
 	Name   string
 	Relays int
+	// Preferred has, for each partition, which of the relays usually imports it.
+	// If it is nil, none of them has a shard, and partition.ID.Relays says which.
+	Preferred []int
 	// Inbound is the bits a second of each link into it, by the site at the other end.
 	Inbound map[string]float64
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -22,7 +23,7 @@ type Poll struct {
 // that one wrong file decides nothing. If there is nothing to add or change, it returns c itself.
 // There is no first catalog until they agree on a bound.
 func (c *Catalog) Amend(poll Poll) *Catalog {
-	amendment := &Catalog{Tables: map[string]row.Table{}, Settings: Settings{Relays: map[string][]Relay{}}}
+	amendment := &Catalog{Tables: map[string]row.Table{}, Settings: Settings{Relays: map[string]placement.List{}}}
 	if c != nil {
 		amendment.Revision, amendment.Bound = c.Revision, c.Bound
 		maps.Copy(amendment.Relays, c.Relays)

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -38,12 +39,9 @@ type Catalog struct {
 type Settings struct {
 	// Bound is how stale a host may be before it refuses. Zero is no limit.
 	Bound time.Duration
-	// Relays lists each region's relays. Their order decides which of them hold a partition.
-	Relays map[string][]Relay
+	// Relays lists each region's relays. Their shards and their order decide which of them hold a partition.
+	Relays map[string]placement.List
 }
-
-// Relay is one of a region's relays.
-type Relay struct{ Name, Address string }
 
 func (s Settings) equal(other Settings) bool {
 	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal)

@@ -29,7 +29,7 @@ func All(count int) []ID {
 // Group returns which of the origin's Raft groups orders p.
 func (p ID) Group(groups int) int { return int(p) % groups }
 
-// Relays returns which two of a region's relays hold p. The first is preferred
+// Relays returns which two of a region's relays without a shard hold p. The first is preferred
 // for bringing p into the region. The choice is made within p's group, so that
 // each group's partitions spread over the relays.
 func (p ID) Relays(groups, relays int) [2]int {

@@ -152,3 +152,16 @@ func (c *Credentials) Allow(node Identity) error {
 	}
 	return nil
 }
+
+// AllowServing returns an error unless clients would take the holder for a host.
+func (c *Credentials) AllowServing() error {
+	if c == nil {
+		return nil
+	}
+	r, _ := c.current()
+	if r.own.Leaf.VerifyHostname(Host.ServerName()) != nil {
+		return fmt.Errorf("--tls: the certificate in %s lacks the name %s, so clients would not look rows up here: "+
+			"run `freshet certs` again and copy the folder, or give this relay `serve: false`", c.folder, Host.ServerName())
+	}
+	return nil
+}

@@ -49,8 +49,20 @@ const (
 	AnyNode = "node." + scheme
 )
 
-// ServerName is in the certificates of a role's nodes, and in no others.
+// ServerName is what a caller that wants a node of the role looks for in its certificate.
 func (r Role) ServerName() string { return string(r) + "." + scheme }
+
+// serverNames lists the names in the certificates of a role. A relay may answer lookups, so it
+// passes for a host with clients. A host never passes for a relay, whose rows are believed.
+func (r Role) serverNames() []string {
+	switch r {
+	case Relay:
+		return []string{Relay.ServerName(), Host.ServerName(), AnyNode}
+	case Origin, Host:
+		return []string{r.ServerName(), AnyNode}
+	}
+	return nil
+}
 
 // Identity is who a certificate says that its holder is. Clients have no Site
 // or Name. A host without a Name may go by any.

@@ -10,6 +10,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -17,15 +18,13 @@ import (
 func (c *Config) Catalog() *catalog.Catalog {
 	proposed := &catalog.Catalog{
 		Tables:   map[string]row.Table{},
-		Settings: catalog.Settings{Bound: c.Staleness.Bound, Relays: map[string][]catalog.Relay{}},
+		Settings: catalog.Settings{Bound: c.Staleness.Bound, Relays: map[string]placement.List{}},
 	}
 	for _, table := range c.Tables {
 		proposed.Tables[table.Name] = table.ID()
 	}
 	for _, region := range c.Regions {
-		for _, relay := range region.Relays {
-			proposed.Relays[region.Name] = append(proposed.Relays[region.Name], catalog.Relay(relay))
-		}
+		proposed.Relays[region.Name] = region.Relays
 	}
 	return proposed
 }
@@ -70,13 +69,20 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 			boundInWords(c.Staleness.Bound), boundInWords(recorded.Bound)))
 	}
 	for _, region := range c.Regions {
-		listed, inLog := names(region.Relays, nodeName), names(recorded.Relays[region.Name], func(r catalog.Relay) string { return r.Name })
+		listed, inLog := names(region.Relays, relayInWords), names(recorded.Relays[region.Name], relayInWords)
 		if !slices.Equal(listed, inLog) {
 			found = append(found, fmt.Errorf("its file gives %s the relays %v, but the origin recorded %v, which hosts use: make the files alike, and restart the nodes whose file changed",
 				region.Name, listed, inLog))
 		}
 	}
 	return errors.Join(found...)
+}
+
+func relayInWords(relay placement.Relay) string {
+	if relay.HasShard() {
+		return fmt.Sprintf("%s (%s)", relay.Name, relay.Shard)
+	}
+	return relay.Name
 }
 
 func shapeInWords(table row.Table) string {
@@ -110,7 +116,7 @@ func Overlay(description *freshetv1.DescribeResponse, recorded *catalog.Catalog,
 		overlayTables(description, recorded)
 		description.Bound = durationpb.New(recorded.Bound)
 		if relays := recorded.Relays[description.Site]; relays != nil {
-			description.Relays = describeRelays(relays, description.Relays)
+			description.Relays = describeRelays(withAddressesOf(DescribedRelays(description), relays))
 		}
 	}
 	if request.GetWithoutTables() {
@@ -137,15 +143,14 @@ func overlayTables(description *freshetv1.DescribeResponse, recorded *catalog.Ca
 	}
 }
 
-// describeRelays lists the recorded relays. It prefers the addresses in a relay's own file,
-// which may be ones that work only inside the region.
-func describeRelays(recorded []catalog.Relay, inFile []*freshetv1.Node) []*freshetv1.Node {
-	described := make([]*freshetv1.Node, len(recorded))
-	for i, relay := range recorded {
-		described[i] = &freshetv1.Node{Name: relay.Name, Address: relay.Address}
-		if at := slices.IndexFunc(inFile, func(node *freshetv1.Node) bool { return node.Name == relay.Name }); at >= 0 {
-			described[i] = inFile[at]
+// withAddressesOf returns the recorded relays, with the addresses of a relay's own file
+// where that has them. They may be ones that work only inside the region.
+func withAddressesOf(inFile, recorded placement.List) placement.List {
+	relays := slices.Clone(recorded)
+	for i, relay := range relays {
+		if at := inFile.Index(relay.Name); at >= 0 {
+			relays[i].Address = inFile[at].Address
 		}
 	}
-	return described
+	return relays
 }

@@ -4,12 +4,14 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -61,7 +63,7 @@ type Table struct {
 // ID returns the identity under which the table's rows are stored and sent.
 func (t Table) ID() row.Table { return row.NewTable(t.Name, t.Format, t.Dimension) }
 
-// Node is an origin node or a relay. Names and addresses are unique in a cluster.
+// Node is an origin node. Its name and address are unique in a cluster, as are a relay's.
 type Node struct{ Name, Address string }
 
 // Origin is the training site.
@@ -71,10 +73,10 @@ type Origin struct {
 	Nodes  []Node
 }
 
-// Region is a serving site. Its hosts are not listed: they join by themselves.
+// Region is a serving site. Its plain hosts are not listed: they join by themselves.
 type Region struct {
 	Name   string
-	Relays []Node
+	Relays placement.List
 }
 
 // Link is one direction of the connection between two sites.
@@ -105,21 +107,20 @@ func (c *Config) OriginNode(name string) (Node, error) {
 }
 
 // Relay returns the relay of that name and its region, or an error that lists the others.
-func (c *Config) Relay(name string) (Node, Region, error) {
-	var all []Node
+func (c *Config) Relay(name string) (placement.Relay, Region, error) {
+	var all placement.List
 	for _, region := range c.Regions {
-		if relay, err := find(region.Relays, "relay", name, nodeName); err == nil {
-			return relay, region, nil
+		if i := region.Relays.Index(name); i >= 0 {
+			return region.Relays[i], region, nil
 		}
 		all = append(all, region.Relays...)
 	}
-	return Node{}, Region{}, unknown(all, "relay", name, nodeName)
+	return placement.Relay{}, Region{}, unknown(all, "relay", name, func(relay placement.Relay) string { return relay.Name })
 }
 
-// RelaysOf returns the two relays of a region that hold p, the preferred one first.
-func (c *Config) RelaysOf(region Region, p partition.ID) [2]Node {
-	pair := p.Relays(c.Groups, len(region.Relays))
-	return [2]Node{region.Relays[pair[0]], region.Relays[pair[1]]}
+// RelaysOf returns the relays of a region that hold p, the preferred one first.
+func (c *Config) RelaysOf(region Region, p partition.ID) placement.List {
+	return region.Relays.Holders(c.Shape())[p]
 }
 
 // RegionNames lists the regions. The origin has a link to each.
@@ -142,7 +143,7 @@ func (c *Config) Budgets(from string) map[string]float64 {
 func (c *Config) Senders() map[string][]string {
 	senders := map[string][]string{c.Origin.Site: names(c.Origin.Nodes, nodeName)}
 	for _, region := range c.Regions {
-		senders[region.Name] = names(region.Relays, nodeName)
+		senders[region.Name] = region.Relays.Names()
 	}
 	return senders
 }
@@ -153,9 +154,7 @@ func (c *Config) Inherits() map[string]string {
 	inherits := map[string]string{}
 	for _, region := range c.Regions {
 		if len(c.Budgets(region.Name)) > 1 {
-			for i, relay := range region.Relays {
-				inherits[region.Relays[(i+1)%len(region.Relays)].Name] = relay.Name
-			}
+			maps.Copy(inherits, region.Relays.Predecessors())
 		}
 	}
 	return inherits
@@ -174,7 +173,11 @@ func (c *Config) Topology() route.Topology {
 				inbound[link.From] = float64(link.Budget)
 			}
 		}
-		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: len(region.Relays), Inbound: inbound})
+		var preferred []int
+		for _, holders := range region.Relays.Holders(c.Shape()) {
+			preferred = append(preferred, region.Relays.Index(holders[0].Name))
+		}
+		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: len(region.Relays), Preferred: preferred, Inbound: inbound})
 	}
 	return topology
 }

@@ -4,6 +4,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
 // Describe returns what the named origin node or relay tells hosts and
@@ -30,7 +32,7 @@ func (c *Config) Describe(node string) *freshetv1.DescribeResponse {
 	if _, region, err := c.Relay(node); err == nil {
 		description.Role = freshetv1.Role_ROLE_RELAY
 		description.Site = region.Name
-		description.Relays = describeNodes(region.Relays)
+		description.Relays = describeRelays(region.Relays)
 	}
 	return description
 }
@@ -41,4 +43,27 @@ func describeNodes(nodes []Node) []*freshetv1.Node {
 		described[i] = &freshetv1.Node{Name: node.Name, Address: node.Address}
 	}
 	return described
+}
+
+func describeRelays(relays placement.List) []*freshetv1.Node {
+	described := make([]*freshetv1.Node, len(relays))
+	for i, relay := range relays {
+		described[i] = &freshetv1.Node{
+			Name: relay.Name, Address: relay.Address, Serves: relay.Serves,
+			ShardIndex: uint32(relay.Shard.Index), ShardCount: uint32(relay.Shard.Count),
+		}
+	}
+	return described
+}
+
+// DescribedRelays returns the relays in a description. One whose shard makes no sense is left out.
+func DescribedRelays(description *freshetv1.DescribeResponse) placement.List {
+	var relays placement.List
+	for _, node := range description.Relays {
+		if node.ShardIndex < max(node.ShardCount, 1) {
+			shard := partition.Shard{Index: int(node.ShardIndex), Count: int(node.ShardCount)}
+			relays = append(relays, placement.Relay{Name: node.Name, Address: node.Address, Shard: shard, Serves: node.Serves})
+		}
+	}
+	return relays
 }

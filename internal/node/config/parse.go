@@ -9,6 +9,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -70,7 +72,7 @@ func (p parser) config(f field) *Config {
 	c.Tables = parseTables(top["tables"])
 	c.Origin = p.origin(top["origin"])
 	for _, region := range top["regions"].list(1, "for hosts to join") {
-		c.Regions = append(c.Regions, p.region(region))
+		c.Regions = append(c.Regions, p.region(region, c.Shape()))
 	}
 	c.Links = parseLinks(top["links"], c.Origin.Site, c.RegionNames())
 	return c
@@ -138,24 +140,58 @@ func (p parser) origin(f field) Origin {
 	}
 }
 
-func (p parser) region(f field) Region {
+func (p parser) region(f field, shape partition.Shape) Region {
 	fields := f.section("name", "relays")
-	return Region{
-		Name:   p.sites.add(fields["name"], required(fields["name"], "europe", parseName)),
-		Relays: p.nodeList(fields["relays"].list(2, "so that the region is fed while one is down")),
+	region := Region{Name: p.sites.add(fields["name"], required(fields["name"], "europe", parseName))}
+	for _, item := range fields["relays"].list(2, "so that the region is fed while one is down") {
+		region.Relays = append(region.Relays, p.relay(item, shape))
 	}
+	for id, holders := range region.Relays.Holders(shape) {
+		if len(holders) < 2 {
+			fields["relays"].fail("%s", tooFewRelays(partition.ID(id), holders))
+		}
+	}
+	return region
+}
+
+func tooFewRelays(p partition.ID, holders placement.List) string {
+	const why = "so that it is fed while one is down"
+	switch {
+	case len(holders) == 0:
+		return fmt.Sprintf("no relay holds partition %d: list two relays for every shard, %s", p, why)
+	case holders[0].HasShard():
+		return fmt.Sprintf("only %s holds partition %d: add another relay with `shard: %s`, %s", holders[0].Name, p, holders[0].Shard, why)
+	}
+	return fmt.Sprintf("only %s holds partition %d: add another relay without a shard, or one for each shard, %s", holders[0].Name, p, why)
+}
+
+func (p parser) relay(f field, shape partition.Shape) placement.Relay {
+	fields := f.section("name", "address", "shard", "serve")
+	node := p.node(fields)
+	relay := placement.Relay{Name: node.Name, Address: node.Address, Shard: optional(fields["shard"], partition.Shard{}, partition.ParseShard)}
+	relay.Serves = optional(fields["serve"], relay.HasShard(), either("true", "false"))
+	if relay.Shard.Count > shape.Partitions {
+		fields["shard"].fail("%d partitions cannot make %d shards: use at most %[1]d", shape.Partitions, relay.Shard.Count)
+	}
+	if relay.Serves && !relay.HasShard() {
+		fields["serve"].fail("only a relay with a shard can serve: add one, such as `shard: 0/1`, or remove serve")
+	}
+	return relay
 }
 
 func (p parser) nodeList(items []field) []Node {
 	var nodes []Node
 	for _, item := range items {
-		fields := item.section("name", "address")
-		nodes = append(nodes, Node{
-			Name:    p.nodes.add(fields["name"], required(fields["name"], "node-1", parseName)),
-			Address: p.addresses.add(fields["address"], required(fields["address"], "10.0.0.1:7400", parseAddress)),
-		})
+		nodes = append(nodes, p.node(item.section("name", "address")))
 	}
 	return nodes
+}
+
+func (p parser) node(fields map[string]field) Node {
+	return Node{
+		Name:    p.nodes.add(fields["name"], required(fields["name"], "node-1", parseName)),
+		Address: p.addresses.add(fields["address"], required(fields["address"], "10.0.0.1:7400", parseAddress)),
+	}
 }
 
 // parseLinks returns the listed links, and the reverse of each unless that is listed too.

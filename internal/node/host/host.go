@@ -1,7 +1,7 @@
 // Package host is the process that holds one shard and answers lookups.
 //
 // A host has no configuration. It asks a relay for the shape of the cluster,
-// and takes each partition's rows from whichever of its two relays imports them.
+// and takes each partition's rows from whichever of its relays imports them.
 package host
 
 import (
@@ -15,9 +15,7 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,12 +27,13 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/lookup"
 	"github.com/larkfeed/freshet/internal/node/regional"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -42,17 +41,6 @@ import (
 
 // garbageBytes may gather between collections.
 const garbageBytes = 8 << 20
-
-const (
-	// lameDuck is how long a stopping host says that it is not ready but still
-	// answers. It outlasts a report to the relays, a client's five seconds between
-	// asking them, and a reconnection: the copy to turn to may have only just started.
-	lameDuck = 8 * time.Second
-	// drainPatience is how long the calls in flight then have to finish.
-	drainPatience = 2 * time.Second
-)
-
-var errStopping = errors.New("stopping")
 
 // Options are a host's command line.
 type Options struct {
@@ -71,34 +59,15 @@ type Options struct {
 
 type host struct {
 	freshetv1.UnimplementedDirectoryServiceServer
-	freshetv1.UnimplementedLookupServiceServer
 	options       Options
 	name, address string
 	folder        disk.FS
 	port          *port.Port
-	gate          *admission.Gate
+	lookups       *lookup.Service
 	directory     *directory
-	metrics       metrics
-	// shard is nil until a relay has described the cluster.
-	shard    atomic.Pointer[shard]
-	stopping atomic.Bool
+	// node is nil until a relay has described the cluster.
+	node atomic.Pointer[regional.Node]
 }
-
-// shard is the rows that a host holds.
-type shard struct {
-	*regional.Node
-	chores *chore.Pacer
-	// copies is indexed by partition, and nil outside the shard.
-	copies  []*serving.Copy
-	holds   []partition.ID
-	batches sync.Pool
-	// described has the tables that a relay named when the host joined.
-	described *catalog.Catalog
-}
-
-// catalog returns the catalog that came with the rows. Until one has, the described tables
-// stand in. Only a relay of a release without a catalog takes those from its own file.
-func (s *shard) catalog() *catalog.Catalog { return cmp.Or(s.Replica.Catalog(), s.described) }
 
 // Run runs a host until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, options Options) error {
@@ -111,12 +80,13 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	h := &host{options: options, folder: folder, gate: newGate()}
-	listener, err := port.Listen(options.Listen, options.Security, h.serverOptions()...)
+	h := &host{options: options, folder: folder, directory: newDirectory(options, folder)}
+	h.lookups = lookup.New(options.Shard, h.directory.waiting)
+	listener, err := port.Listen(options.Listen, options.Security, h.lookups.ServerOptions()...)
 	if err != nil {
 		return err
 	}
-	h.port, h.metrics = listener, newMetrics(listener.Metrics, h.gate)
+	h.port = listener
 	if h.address, err = advertised(options.Advertise, listener.Address()); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -128,7 +98,6 @@ func Run(ctx context.Context, options Options) error {
 			return errors.Join(fmt.Errorf("--tls: %w", err), listener.Close())
 		}
 	}
-	h.directory = newDirectory(options, folder)
 	options.Log.Info("started", "region", options.Region, "shard", options.Shard.String(), "address", h.address)
 	return h.serve(ctx)
 }
@@ -147,10 +116,9 @@ func advertised(chosen, bound string) (string, error) {
 
 // serve keeps feeds and lookups going until the host has drained.
 func (h *host) serve(stop context.Context) error {
-	h.port.Ready, h.port.Enter = h.ready, h.admit
 	h.port.CheckCluster = h.checkCluster
 	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
-	freshetv1.RegisterLookupServiceServer(h.port.GRPC, h)
+	h.lookups.Register(h.port, h.name)
 
 	running, finish := context.WithCancel(context.WithoutCancel(stop))
 	defer finish()
@@ -160,26 +128,15 @@ func (h *host) serve(stop context.Context) error {
 	tasks.Go(func() error { headroom.Limit(running, garbageBytes); return nil })
 	select {
 	case <-stop.Done():
-		h.drain()
+		h.lookups.Drain(h.options.Log)
 		finish()
 	case <-running.Done():
 	}
 	err := tasks.Wait()
-	if held := h.shard.Load(); held != nil {
+	if held := h.node.Load(); held != nil {
 		err = errors.Join(err, held.Close())
 	}
 	return err
-}
-
-func (h *host) drain() {
-	wasReady := h.ready() == nil
-	h.stopping.Store(true)
-	h.options.Log.Info("draining")
-	if wasReady {
-		time.Sleep(lameDuck)
-	}
-	defer time.AfterFunc(drainPatience, h.port.GRPC.Stop).Stop()
-	h.port.GRPC.GracefulStop()
 }
 
 // hold joins the cluster and keeps the shard fresh until ctx ends.
@@ -192,23 +149,23 @@ func (h *host) hold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	h.shard.Store(held)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return held.Run(ctx) })
 	tasks.Go(func() error { h.directory.follow(ctx, held.Cluster.ID); return nil })
 	tasks.Go(func() error {
-		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.ready)
+		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
 		return nil
 	})
 	return tasks.Wait()
 }
 
-func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
+func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error) {
 	partitions, groups := int(cluster.Partitions), int(cluster.Groups)
 	if h.options.Shard.Count > partitions {
 		return nil, fmt.Errorf("--shard: the cluster's %d partitions cannot make %d shards: use at most %[1]d", partitions, h.options.Shard.Count)
 	}
 	holds, chores := h.options.Shard.Partitions(partitions), chore.NewPacer(cluster.Target.AsDuration())
+	holders := config.DescribedRelays(cluster).Holders(partition.Shape{Partitions: partitions, Groups: groups})
 	node, err := regional.Open(regional.Options{
 		Replica: serving.NewHost(serving.HostOptions{
 			Options: replica.Options{
@@ -221,10 +178,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 				Bound:      cluster.Bound.AsDuration(),
 				Log:        h.options.Log,
 			},
-			Relays: func(p partition.ID) []string {
-				pair := p.Relays(groups, len(cluster.Relays))
-				return []string{cluster.Relays[pair[0]].Name, cluster.Relays[pair[1]].Name}
-			},
+			Relays: func(p partition.ID) []string { return holders[p].Names() },
 		}),
 		Holds:  holds,
 		Folder: h.folder,
@@ -240,25 +194,28 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	node.Exchange.SetPeers(relaysOf(cluster, holds))
-	held := &shard{Node: node, copies: make([]*serving.Copy, partitions), holds: holds, chores: chores}
-	held.described = &catalog.Catalog{Tables: map[string]row.Table{}}
-	for _, table := range cluster.Tables {
-		held.described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
-	}
-	held.batches.New = func() any { return &batch{reader: node.Replica.NewReader()} }
-	for _, p := range holds {
-		held.copies[p] = node.Replica.Copy(p)
-	}
-	return held, nil
+	node.Exchange.SetPeers(remotes(cluster.Site, holders, holds))
+	h.node.Store(node)
+	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Chores: chores, Described: describedTables(cluster)})
+	return node, nil
 }
 
-// relaysOf lists the relays that hold any of the partitions.
-func relaysOf(cluster *freshetv1.DescribeResponse, partitions []partition.ID) []link.Remote {
+// describedTables returns the tables that a relay named when the host joined. They
+// matter only behind a relay of a release without a catalog, which takes them from its own file.
+func describedTables(cluster *freshetv1.DescribeResponse) *catalog.Catalog {
+	described := &catalog.Catalog{Tables: map[string]row.Table{}}
+	for _, table := range cluster.Tables {
+		described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
+	}
+	return described
+}
+
+// remotes lists the relays that hold any of the partitions.
+func remotes(region string, holders []placement.List, partitions []partition.ID) []link.Remote {
 	var relays []link.Remote
 	for _, p := range partitions {
-		for _, i := range p.Relays(int(cluster.Groups), len(cluster.Relays)) {
-			relay := link.Remote{Name: cluster.Relays[i].Name, Site: cluster.Site, Address: cluster.Relays[i].Address}
+		for _, holder := range holders[p] {
+			relay := link.Remote{Name: holder.Name, Site: region, Address: holder.Address}
 			if !slices.Contains(relays, relay) {
 				relays = append(relays, relay)
 			}
@@ -267,21 +224,9 @@ func relaysOf(cluster *freshetv1.DescribeResponse, partitions []partition.ID) []
 	return relays
 }
 
-// ready returns why the host should get no lookups, or nil.
-func (h *host) ready() error {
-	held := h.shard.Load()
-	switch {
-	case h.stopping.Load():
-		return errStopping
-	case held == nil:
-		return h.directory.waiting()
-	}
-	return held.Ready()
-}
-
 // checkCluster lets all pass while the host has no id, since it then refuses every lookup in the usual way.
 func (h *host) checkCluster(id clusterid.ID) error {
-	if held := h.shard.Load(); held != nil && held.Cluster.ID() != clusterid.None {
+	if held := h.node.Load(); held != nil && held.Cluster.ID() != clusterid.None {
 		return held.Cluster.CheckCaller(id)
 	}
 	return nil
@@ -289,20 +234,13 @@ func (h *host) checkCluster(id clusterid.ID) error {
 
 // Describe repeats what a relay said, with this host as the only one.
 func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	held := h.shard.Load()
+	held := h.node.Load()
 	if held == nil {
-		return nil, h.refuse(h.directory.waiting())
-	}
-	self := &freshetv1.Host{
-		Name: h.name, Address: h.address, Ready: true,
-		ShardIndex: uint32(h.options.Shard.Index), ShardCount: uint32(h.options.Shard.Count),
-	}
-	if err := h.ready(); err != nil {
-		self.Ready, self.Reason = false, err.Error()
+		return nil, h.lookups.Refuse(h.directory.waiting())
 	}
 	description := h.directory.describe()
 	config.Overlay(description, held.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
 	held.Cluster.Describe(description)
-	description.Node, description.Role, description.Hosts = h.name, freshetv1.Role_ROLE_HOST, []*freshetv1.Host{self}
+	h.lookups.DescribeAsHost(description, h.address)
 	return description, nil
 }

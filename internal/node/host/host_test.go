@@ -162,7 +162,8 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: table, Ids: ids})
 		return err
 	}
-	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: cursor{partition: 0}.token()})
+	startOfPartition0 := make([]byte, 12)
+	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: startOfPartition0})
 	_, badPart := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", Part: 2, Parts: 2})
 	for _, test := range []struct {
 		err  error
@@ -251,16 +252,6 @@ func TestAHostRefusesToStartWrongly(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
-}
-
-func FuzzParseCursor(f *testing.F) {
-	f.Add(cursor{1, 2}.token())
-	f.Fuzz(func(t *testing.T, token []byte) {
-		at, err := parseCursor(token, []partition.ID{1, 2})
-		if err == nil && len(token) > 0 && !bytes.Equal(at.token(), token) {
-			t.Fatalf("%x was read as %+v", token, at)
-		}
-	})
 }
 
 func TestOneClientCannotPileUpCalls(t *testing.T) {

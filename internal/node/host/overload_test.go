@@ -21,6 +21,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/node/lookup"
 )
 
 func (r *region) metric(address, name string) float64 {
@@ -103,9 +104,9 @@ func TestClientsThatDoNotReadCostLookupsAndNotTheHost(t *testing.T) {
 		return int(memory.HeapAlloc)
 	}
 
-	before, asked := heap(), 2*unsentBytes/len(layer)
+	before, asked := heap(), 2*lookup.UnsentBytes/len(layer)
 	ends := []func(){r.clog(options.Listen, asked), r.clog(options.Listen, asked)}
-	if grown := heap() - before; grown > unsentBytes {
+	if grown := heap() - before; grown > lookup.UnsentBytes {
 		t.Fatalf("two clients that read nothing took %d MB", grown>>20)
 	}
 	r.publish(items, model(100, 1))

@@ -31,8 +31,7 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 	p := partition.Of(key, o.shape.Partitions)
 	var relays []string
 	for _, region := range cluster.Regions {
-		pair := cluster.RelaysOf(region, p)
-		relays = append(relays, pair[0].Name, pair[1].Name)
+		relays = append(relays, cluster.RelaysOf(region, p).Names()...)
 	}
 	var inquiry *exporter.Inquiry
 	if err := o.useConfirmed(ctx, p, func(held *exporter.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }); err != nil {

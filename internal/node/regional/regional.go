@@ -39,7 +39,7 @@ type Options struct {
 	Owner  disk.Identity
 	Saving Saving
 	Port   *port.Port
-	// Chores paces feeds and checkpoints. It is nil on a relay, which has no lookups to spare.
+	// Chores paces feeds and checkpoints. It is nil on a relay that does not serve, which has no lookups to spare.
 	Chores *chore.Pacer
 }
 

@@ -8,9 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -24,7 +21,7 @@ const (
 	saveCatalogEvery = 250 * time.Millisecond
 )
 
-var errNoCatalog = status.Error(codes.Unavailable, "this relay has not heard of the cluster's tables yet: check its link to the origin")
+var errNoCatalog = errors.New("this relay has not heard of the cluster's tables yet: check its link to the origin")
 
 // catalogCache keeps the catalog on disk, so that a relay that restarts while it is cut off
 // from the origin can still describe the cluster to readers. No promise rests on it: whatever

@@ -1,5 +1,6 @@
 // Package relay is the process that brings rows into a region, once, and
-// feeds them to the region's hosts.
+// feeds them to the region's hosts. A relay that has a shard also answers
+// lookups for it, as a host does, so a region needs no other machines.
 package relay
 
 import (
@@ -9,26 +10,25 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
-	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/lookup"
 	"github.com/larkfeed/freshet/internal/node/regional"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -36,6 +36,8 @@ import (
 
 // garbageBytes may gather between collections.
 const garbageBytes = 16 << 20
+
+var errStarting = errors.New("starting")
 
 // Options are a relay's command line.
 type Options struct {
@@ -48,7 +50,7 @@ type Options struct {
 
 type relay struct {
 	freshetv1.UnimplementedDirectoryServiceServer
-	self     config.Node
+	self     placement.Relay
 	region   config.Region
 	watcher  *config.Watcher
 	node     *regional.Node
@@ -56,6 +58,10 @@ type relay struct {
 	catalog  catalogCache
 	monitor  *status.Relay
 	plan     atomic.Pointer[route.Plan]
+	others   *otherHosts
+	// lookups and chores are nil unless the relay serves.
+	lookups *lookup.Service
+	chores  *chore.Pacer
 }
 
 // Run runs a relay until ctx ends, and returns nil after a clean stop.
@@ -76,7 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	listener, err := port.Listen(cmp.Or(options.Listen, r.self.Address), options.Security)
+	listener, err := r.listen(options)
 	if err != nil {
 		return err
 	}
@@ -86,17 +92,43 @@ func Run(ctx context.Context, options Options) error {
 	r.catalog = catalogCache{node: r.node.Replica.Node, folder: folder, label: r.catalogLabel, log: options.Log}
 	r.catalog.load()
 	watcher.Recorded = r.node.Replica.Catalog
-	options.Log.Info("started", "region", r.region.Name, "address", listener.Address())
-	return errors.Join(r.serve(ctx, listener), r.node.Close())
+	r.others = newOtherHosts(options.Security.Credentials)
+	defer r.others.close()
+	options.Log.Info("started", "region", r.region.Name, "address", listener.Address(), "serves", r.self.Serves)
+	return errors.Join(r.serve(ctx, listener, options.Log), r.node.Close())
 }
 
-func (r *relay) serve(ctx context.Context, listener *port.Port) error {
-	r.apply(r.watcher.Current())
+// listen opens the relay's port, with a lookup service on it if the relay serves.
+func (r *relay) listen(options Options) (*port.Port, error) {
+	address := cmp.Or(options.Listen, r.self.Address)
+	if !r.self.Serves {
+		return port.Listen(address, options.Security)
+	}
+	if err := options.Security.Credentials.AllowServing(); err != nil {
+		return nil, err
+	}
+	r.lookups = lookup.New(r.self.Shard, func() error { return errStarting })
+	r.chores = chore.NewPacer(r.watcher.Current().Staleness.Target)
+	return port.Listen(address, options.Security, r.lookups.ServerOptions()...)
+}
+
+// serve runs the relay until stop ends. One that serves then keeps its feeds and lookups going until it has drained.
+func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logger) error {
+	cluster := r.watcher.Current()
+	r.apply(cluster)
 	listener.Ready, listener.CheckCluster = r.node.Ready, r.node.Cluster.CheckCaller
-	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), r.watcher.Current().Partitions)
+	var serving *status.Serving
+	if r.lookups != nil {
+		r.lookups.Register(listener, r.self.Name)
+		r.lookups.Open(lookup.Source{Node: r.node, Partitions: cluster.Partitions, Chores: r.chores})
+		serving = &status.Serving{Shard: r.self.Shard, Ready: r.lookups.Ready}
+	}
+	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), cluster.Partitions, serving)
 	listener.Metrics.MustRegister(r.monitor.Gauge())
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
 
+	ctx, finish := context.WithCancel(context.WithoutCancel(stop))
+	defer finish()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return listener.Serve(ctx) })
 	tasks.Go(func() error { return r.node.Run(ctx) })
@@ -105,6 +137,14 @@ func (r *relay) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { r.holdShare(ctx); return nil })
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
+	select {
+	case <-stop.Done():
+		if r.lookups != nil {
+			r.lookups.Drain(log)
+		}
+		finish()
+	case <-ctx.Done():
+	}
 	return tasks.Wait()
 }
 
@@ -140,13 +180,10 @@ func (r *relay) apply(cluster *config.Config) {
 
 func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logger) regional.Options {
 	cluster := r.watcher.Current()
-	holders := func(p partition.ID) []string {
-		pair := cluster.RelaysOf(r.region, p)
-		return []string{pair[0].Name, pair[1].Name}
-	}
+	holders := r.region.Relays.Holders(cluster.Shape())
 	options := importer.Options{
-		Options: cluster.Replica(replica.Relay, r.region.Name, r.self),
-		Relays:  holders,
+		Options: cluster.Replica(replica.Relay, r.region.Name, config.Node{Name: r.self.Name, Address: r.self.Address}),
+		Relays:  func(p partition.ID) []string { return holders[p].Names() },
 		Route: func(p partition.ID, view route.View) route.Choice {
 			return r.plan.Load().Choose(r.region.Name, p, view)
 		},
@@ -158,14 +195,13 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 	r.importer = importer.New(options)
 	return regional.Options{
 		Replica: r.importer.Node,
-		Holds: slices.DeleteFunc(partition.All(cluster.Partitions), func(p partition.ID) bool {
-			return !slices.Contains(holders(p), r.self.Name)
-		}),
-		Folder: folder,
+		Holds:   r.region.Relays.Held(cluster.Shape(), r.self.Name),
+		Folder:  folder,
 		Owner: disk.Identity{
 			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
 		},
-		Port: listener,
+		Port:   listener,
+		Chores: r.chores,
 	}
 }
 
@@ -188,22 +224,6 @@ func (r *relay) peers(cluster *config.Config) []link.Remote {
 		}
 	}
 	return peers
-}
-
-// Describe tells hosts and clients the shape of the cluster.
-func (r *relay) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	description := r.watcher.Current().Describe(r.self.Name)
-	if r.node.Cluster.Claim().Standing == clusterid.Foreign {
-		return nil, grpcstatus.Errorf(codes.Unavailable, "%s is not ready: %v", r.self.Name, r.node.Cluster.Trouble())
-	}
-	if !config.Overlay(description, r.node.Replica.Catalog(), request) {
-		return nil, errNoCatalog
-	}
-	r.node.Cluster.Describe(description)
-	if !request.WithoutHosts {
-		description.Hosts = r.monitor.Hosts()
-	}
-	return description, nil
 }
 
 func (r *relay) catalogLabel() string {

@@ -9,8 +9,8 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
-	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
@@ -85,7 +85,7 @@ func (m *merger) warnOfRefusedRelays(id clusterid.ID) {
 
 // warnOfRefusedPeers names the nodes that a region's relays turn away. Relays of a
 // region without a link to the origin are seen only here, and hosts always are.
-func (m *merger) warnOfRefusedPeers(relays []config.Node) {
+func (m *merger) warnOfRefusedPeers(relays placement.List) {
 	var most *report.Trouble
 	for _, node := range relays {
 		// A host calls both of its relays, so adding up the counts would double it.

@@ -17,12 +17,8 @@ import (
 func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready func() error) {
 	audits := auditLog{}
 	node.watch(ctx, func(now time.Duration, state replica.Status) {
-		refusal := ready()
-		said := &report.Host{
-			ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count),
-			Refusal: textOf(refusal), Cause: causeOf(refusal),
-			Trouble: node.trouble(), Audits: audits.observe(now, state.Copies),
-		}
+		said := hostReport(shard, ready())
+		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
 		for _, peer := range state.Peers {
 			if said.CountedBy == "" || peer.Name < said.CountedBy {
 				said.CountedBy = peer.Name
@@ -30,6 +26,10 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 		}
 		node.send(said)
 	})
+}
+
+func hostReport(shard partition.Shard, refusal error) *report.Host {
+	return &report.Host{ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count), Refusal: textOf(refusal), Cause: causeOf(refusal)}
 }
 
 func causeOf(refusal error) freshetv1.UnreadyCause {

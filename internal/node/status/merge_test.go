@@ -68,7 +68,9 @@ func (s *scene) state() (state replica.Status) {
 	return state
 }
 
-func newTestRelay(name string) *Relay { return NewRelay(Node{Self: replica.Identity{Name: name}}, 2) }
+func newTestRelay(name string) *Relay {
+	return NewRelay(Node{Self: replica.Identity{Name: name}}, 2, nil)
+}
 
 func (s *scene) status(t *testing.T) *freshetv1.StatusResponse {
 	for _, name := range s.relays {

@@ -9,6 +9,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
@@ -16,6 +17,7 @@ import (
 type Relay struct {
 	node       Node
 	partitions int
+	serving    *Serving
 	links      linkTrends
 	audits     auditLog
 	unserved   atomic.Int64
@@ -24,9 +26,16 @@ type Relay struct {
 	hosts roster
 }
 
-// NewRelay returns a monitor for a relay in a cluster of that many partitions.
-func NewRelay(node Node, partitions int) *Relay {
-	return &Relay{node: node, partitions: partitions, links: linkTrends{}, audits: auditLog{}, hosts: roster{}}
+// Serving is what a relay that answers lookups has in common with a host.
+type Serving struct {
+	Shard partition.Shard
+	// Ready returns why it refuses lookups, or nil.
+	Ready func() error
+}
+
+// NewRelay returns a monitor for a relay in a cluster of that many partitions. Serving is nil unless it serves.
+func NewRelay(node Node, partitions int, serving *Serving) *Relay {
+	return &Relay{node: node, partitions: partitions, serving: serving, links: linkTrends{}, audits: auditLog{}, hosts: roster{}}
 }
 
 // Run reports until ctx ends.
@@ -39,7 +48,7 @@ func (r *Relay) Run(ctx context.Context) {
 	})
 }
 
-// Hosts lists the hosts that the relay feeds. It may be called while Run runs.
+// Hosts lists the hosts that the relay feeds, and itself if it serves. It may be called while Run runs.
 func (r *Relay) Hosts() []*freshetv1.Host {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -54,9 +63,13 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 			r.hosts.hear(now-peer.ReportAge, peer.Name, peer.Address, said)
 		}
 	}
+	audits := r.audits.observe(now, state.Copies)
+	if r.serving != nil {
+		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits))
+	}
 	r.hosts.forgetLost(now)
 
-	said := &report.Relay{Audits: r.audits.observe(now, state.Copies), Hosts: r.hosts.count(now, r.node.Self.Name)}
+	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name)}
 	served := r.hosts.served(now, r.partitions)
 	var unserved int64
 	for _, held := range state.Copies {
@@ -69,5 +82,13 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 		}
 	}
 	r.unserved.Store(unserved)
+	return said
+}
+
+// asHost returns what a relay that serves would report as a host. Its
+// trouble and its mended rows are left out, since it reports those as a relay.
+func (r *Relay) asHost(audits *report.Audits) *report.Host {
+	said := hostReport(r.serving.Shard, r.serving.Ready())
+	said.CountedBy, said.Audits = r.node.Self.Name, &report.Audits{Age: audits.Age}
 	return said
 }

@@ -74,7 +74,7 @@ func (h *hearing) reports(now time.Duration) (current, silent []*report.Relay) {
 // relaysAmong picks the reports that come from a region.
 func relaysAmong(reports []*report.Relay, region config.Region) []*report.Relay {
 	return slices.DeleteFunc(slices.Clone(reports), func(said *report.Relay) bool {
-		return !slices.ContainsFunc(region.Relays, func(node config.Node) bool { return node.Name == said.Sender.GetName() })
+		return !region.Relays.Has(said.Sender.GetName())
 	})
 }
 

@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer os.RemoveAll(folder)
 
-	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Budget: loadBudget, Cuttable: true, Settings: settings(options.Precision)}
+	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Dedicated: true, Budget: loadBudget, Cuttable: true, Settings: settings(options.Precision)}
 	for _, region := range regions {
 		plan.Regions = append(plan.Regions, region.name)
 	}

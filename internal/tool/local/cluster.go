@@ -6,7 +6,6 @@ package local
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 )
@@ -34,10 +32,13 @@ type Plan struct {
 	Binary string // the freshet command
 	Folder string // for the configuration, the logs and the data folders
 
-	Origins        int
-	Regions        []string // each gets two relays
-	Shards, Copies int      // hosts in each region: Copies of each of Shards
-	Budget         config.Rate
+	Origins int
+	Regions []string
+	// In each region, each of Shards gets two relays that serve, and Copies plain hosts.
+	Shards, Copies int
+	// Dedicated gives each region just two relays instead, which have no shard and do not serve.
+	Dedicated bool
+	Budget    config.Rate
 	// Cuttable runs the regions' links through this process, for SetCut.
 	Cuttable bool
 	TLS      bool
@@ -58,6 +59,7 @@ type Cluster struct {
 	budgets map[string]config.Rate // by region
 	wires   map[string][]*wire     // by region
 	all     []*Process
+	numbers map[string]int // the last one given to a node, by the start of its name
 	clients map[trust.Role]*trust.Credentials
 }
 
@@ -68,6 +70,7 @@ func Start(plan Plan) (*Cluster, error) {
 		Relays:     map[string][]*Process{},
 		plan:       plan,
 		budgets:    map[string]config.Rate{},
+		numbers:    map[string]int{},
 		wires:      map[string][]*wire{},
 	}
 	if err := cmp.Or(c.layOut(), c.writeConfig(), c.Certify(), c.loadClients()); err != nil {
@@ -102,60 +105,10 @@ func (c *Cluster) Init(ctx context.Context) error {
 	})
 }
 
-func (c *Cluster) layOut() (failure error) {
-	node := func(role, name, region string, arguments ...string) *Process {
-		address, err := FreeAddress()
-		failure = errors.Join(failure, err)
-		data := filepath.Join(c.plan.Folder, name)
-		credentials := c.Credentials(trust.Role(role), name)
-		if role == "host" {
-			credentials = c.Credentials(trust.Host, region)
-		}
-		p := c.add(name, slices.Concat([]string{role, "--name", name, "--data", data, "--listen", address, "--tls", credentials}, arguments))
-		p.Address, p.Region, p.Data = address, region, data
-		return p
-	}
-	for i := range c.plan.Origins {
-		c.Origins = append(c.Origins, node("origin", fmt.Sprintf("origin-%d", i+1), "", "--config", c.ConfigPath))
-	}
-	for _, region := range c.plan.Regions {
-		c.budgets[region] = c.plan.Budget
-		configPath, err := c.wireUp(region)
-		failure = errors.Join(failure, err)
-		for i := range 2 {
-			relay := node("relay", fmt.Sprintf("%s-relay-%d", region, i+1), region, "--config", configPath)
-			c.Relays[region] = append(c.Relays[region], relay)
-		}
-		for i := range c.plan.Shards * c.plan.Copies {
-			shard := partition.Shard{Index: i % c.plan.Shards, Count: c.plan.Shards}
-			c.Hosts = append(c.Hosts, node("host", fmt.Sprintf("%s-host-%d", region, i+1), region,
-				"--region", region, "--shard", shard.String(), "--relay", c.Relays[region][i%2].Address))
-		}
-	}
-	return failure
-}
-
 func (c *Cluster) add(name string, arguments []string) *Process {
 	p := &Process{Name: name, binary: c.plan.Binary, arguments: arguments, logPath: filepath.Join(c.plan.Folder, name+".log")}
 	c.all = append(c.all, p)
 	return p
-}
-
-// AddOrigin lists one more origin node in the configuration, and starts it.
-func (c *Cluster) AddOrigin() (*Process, error) {
-	address, err := FreeAddress()
-	if err != nil {
-		return nil, err
-	}
-	name := fmt.Sprintf("origin-%d", len(c.Origins)+1)
-	data := filepath.Join(c.plan.Folder, name)
-	p := c.add(name, []string{"origin", "--name", name, "--data", data, "--config", c.ConfigPath, "--tls", c.Credentials(trust.Origin, name)})
-	p.Address, p.Data = address, data
-	c.Origins = append(c.Origins, p)
-	if err := cmp.Or(c.writeConfig(), c.Certify()); err != nil {
-		return nil, err
-	}
-	return p, p.Start()
 }
 
 // Run starts another freshet command as part of the cluster.
@@ -173,7 +126,7 @@ origin:
 regions:{{range $region, $relays := .Relays}}
   - name: {{$region}}
     relays:{{range $relays}}
-      - {name: {{.Name}}, address: "{{.Address}}"}{{end}}{{end}}
+      - {name: {{.Name}}, address: "{{.Address}}"{{if .Shard.Count}}, shard: {{.Shard}}{{end}}}{{end}}{{end}}
 links:{{range $region, $budget := .Budgets}}
   - {from: {{$.Site}}, to: {{$region}}, budget: {{$budget}}}{{end}}
 `))
@@ -208,12 +161,17 @@ func (c *Cluster) SetBudget(ctx context.Context, region string, budget config.Ra
 	})
 }
 
-// AwaitReady waits until every host is ready, and the origin has heard so.
+// Serving lists the nodes of a region that answer lookups: its hosts, and its relays that have a shard.
+func (c *Cluster) Serving(region string) []*Process {
+	return slices.DeleteFunc(slices.Concat(c.Relays[region], c.Hosts), func(p *Process) bool { return p.Region != region || p.Shard.Count == 0 })
+}
+
+// AwaitReady waits until every node that serves is ready, and the origin has heard so.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	return c.Await(ctx, func() error {
 		status, err := client.Status(ctx, Addresses(c.Origins), c.As(trust.Monitor))
 		for _, region := range status.GetRegions() {
-			if hosts := c.plan.Shards * c.plan.Copies; int(region.HostsReady) < hosts || region.RelaysUp < region.Relays {
+			if hosts := len(c.Serving(region.Name)); int(region.HostsReady) < hosts || region.RelaysUp < region.Relays {
 				return fmt.Errorf("%s has %d of %d relays up and %d of %d hosts ready: %v",
 					region.Name, region.RelaysUp, region.Relays, region.HostsReady, hosts, status.Warnings)
 			}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // Process is one program of a cluster. It can be killed and started again,
@@ -17,7 +19,9 @@ type Process struct {
 	Name    string
 	Address string // where it listens, if it does
 	Region  string // of a relay or a host
-	Data    string // its data folder, if it has one
+	// Shard is what a host or a relay serves. It is zero if the process serves nothing.
+	Shard partition.Shard
+	Data  string // its data folder, if it has one
 
 	binary    string
 	arguments []string

@@ -105,22 +105,26 @@ func (c *Cluster) Carried(region string) (bytes int64) {
 	return bytes
 }
 
-// wireUp puts wires between a region and the origin, and returns the configuration that its relays are to read.
-func (c *Cluster) wireUp(region string) (path string, err error) {
+// wireUp puts wires between a region and the origin, if the plan is Cuttable.
+func (c *Cluster) wireUp(region string) error {
 	if !c.plan.Cuttable {
-		return c.ConfigPath, nil
+		return nil
 	}
 	for _, origin := range c.Origins {
 		w, err := newWire(origin)
 		if err != nil {
-			return "", err
+			return err
 		}
 		c.wires[region] = append(c.wires[region], w)
 	}
-	return c.wiredConfigPath(region), nil
+	return nil
 }
 
+// wiredConfigPath returns the configuration that a region's relays are to read.
 func (c *Cluster) wiredConfigPath(region string) string {
+	if !c.plan.Cuttable {
+		return c.ConfigPath
+	}
 	return filepath.Join(c.plan.Folder, region+"-wired.yaml")
 }
 

@@ -52,7 +52,7 @@ class Discovery:
             node.close()
 
     def refresh(self, timeout: float) -> Routes:
-        """Asks every relay, since each lists only the hosts that it feeds."""
+        """Asks every relay for the hosts that it feeds, so that it depends on no one of them."""
         self._renew()
         known = len(self._relays)
         descriptions = describe(list(self._relays.values()), timeout, linger=_LINGER)

@@ -78,7 +78,7 @@ class Node:
 
     def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
         call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
-        return call.future(DescribeRequest(), timeout, self._pin.header())
+        return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
 
     def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
         call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))

@@ -46,12 +46,14 @@ PRECISION_FIXED: Precision
 PRECISION_AUTO: Precision
 
 class DescribeRequest(_message.Message):
-    __slots__ = ("without_hosts", "without_tables")
+    __slots__ = ("without_hosts", "without_tables", "only_own_hosts")
     WITHOUT_HOSTS_FIELD_NUMBER: _ClassVar[int]
     WITHOUT_TABLES_FIELD_NUMBER: _ClassVar[int]
+    ONLY_OWN_HOSTS_FIELD_NUMBER: _ClassVar[int]
     without_hosts: bool
     without_tables: bool
-    def __init__(self, without_hosts: bool = ..., without_tables: bool = ...) -> None: ...
+    only_own_hosts: bool
+    def __init__(self, without_hosts: bool = ..., without_tables: bool = ..., only_own_hosts: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
     __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")
@@ -112,12 +114,18 @@ class Grid(_message.Message):
     def __init__(self, step: _Optional[float] = ..., finer_share: _Optional[float] = ...) -> None: ...
 
 class Node(_message.Message):
-    __slots__ = ("name", "address")
+    __slots__ = ("name", "address", "shard_index", "shard_count", "serves")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SERVES_FIELD_NUMBER: _ClassVar[int]
     name: str
     address: str
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
+    shard_index: int
+    shard_count: int
+    serves: bool
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., serves: bool = ...) -> None: ...
 
 class Host(_message.Message):
     __slots__ = ("name", "address", "shard_index", "shard_count", "ready", "reason")

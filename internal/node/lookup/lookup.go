@@ -1,4 +1,4 @@
-package host
+package lookup
 
 import (
 	"context"
@@ -16,18 +16,18 @@ import (
 )
 
 // Lookup answers a batch, whole or not at all.
-func (h *host) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
 	start := clock.Now()
-	response, err := h.lookup(ctx, request)
+	response, err := s.lookup(ctx, request)
 	if err == nil {
-		h.shard.Load().chores.LookedUp(start)
+		s.rows.Load().Chores.LookedUp(start)
 	}
-	h.metrics.record(len(request.Ids), clock.Now()-start, err)
+	s.metrics.record(len(request.Ids), clock.Now()-start, err)
 	return response, err
 }
 
-func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
-	held, table, err := h.find(request.Table)
+func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	held, table, err := s.find(request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -39,10 +39,10 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 	defer held.batches.Put(b)
 	if outside, ok := b.fill(held, table, request.Ids); !ok {
 		return nil, status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
-			outside, partition.Of(table.Key(outside), len(held.copies)), h.options.Shard, h.name)
+			outside, partition.Of(table.Key(outside), len(held.copies)), s.shard, s.name)
 	}
 	response := &freshetv1.LookupResponse{
-		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: h.name,
+		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: s.name,
 	}
 	if table.Dense() {
 		err = b.readLayers(ctx, table, response)
@@ -50,26 +50,26 @@ func (h *host) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*f
 		err = b.readRows(ctx, table, response)
 	}
 	if err != nil {
-		return nil, h.refuse(err)
+		return nil, s.Refuse(err)
 	}
 	return response, nil
 }
 
 // find returns the shard and the named table, or a gRPC error.
-func (h *host) find(name string) (*shard, row.Table, error) {
-	held := h.shard.Load()
+func (s *Service) find(name string) (*shardRows, row.Table, error) {
+	held := s.rows.Load()
 	if held == nil {
-		return nil, 0, h.refuse(h.directory.waiting())
+		return nil, 0, s.Refuse(s.waiting())
 	}
-	if err := held.Cluster.Trouble(); err != nil {
-		return nil, 0, h.refuse(err)
+	if err := held.Node.Cluster.Trouble(); err != nil {
+		return nil, 0, s.Refuse(err)
 	}
 	if table, recorded := held.catalog().Table(name); recorded {
 		return held, table, nil
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
-	if err := held.Ready(); err != nil {
-		return nil, 0, h.refuse(err)
+	if err := held.Node.Ready(); err != nil {
+		return nil, 0, s.Refuse(err)
 	}
 	known := held.catalog()
 	if table, recorded := known.Table(name); recorded {
@@ -83,18 +83,18 @@ func mostRows(table row.Table) int {
 	return min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/max(table.Width(), 1))
 }
 
-// refuse turns a reason not to answer into the API's typed error. A gRPC error stays as it is.
-func (h *host) refuse(reason error) error {
+// Refuse turns a reason not to answer into the API's typed error. A gRPC error stays as it is.
+func (s *Service) Refuse(reason error) error {
 	if _, ok := reason.(interface{ GRPCStatus() *status.Status }); ok {
 		return reason
 	}
-	detail := &freshetv1.NotReady{Host: h.name, Reason: reason.Error()}
+	detail := &freshetv1.NotReady{Host: s.name, Reason: reason.Error()}
 	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
 		detail.Partition, detail.Age = uint32(notReady.Partition), durationpb.New(max(notReady.Age, 0))
 	}
-	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", h.name, reason).WithDetails(detail)
+	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", s.name, reason).WithDetails(detail)
 	if err != nil {
-		return status.Errorf(codes.Unavailable, "host %s is not ready: %v", h.name, reason)
+		return status.Errorf(codes.Unavailable, "host %s is not ready: %v", s.name, reason)
 	}
 	return refusal.Err()
 }
@@ -106,7 +106,7 @@ type batch struct {
 }
 
 // fill takes the keys of some ids, unless it meets one that is outside the shard.
-func (b *batch) fill(held *shard, table row.Table, ids []uint64) (outside uint64, ok bool) {
+func (b *batch) fill(held *shardRows, table row.Table, ids []uint64) (outside uint64, ok bool) {
 	b.keys = b.keys[:0]
 	for _, id := range ids {
 		key := table.Key(id)

@@ -1,4 +1,4 @@
-package host
+package lookup
 
 import (
 	"context"
@@ -31,16 +31,18 @@ const (
 const (
 	// queueRowsPerCore take about a twentieth of a second. A feed waits in the same queue.
 	queueRowsPerCore = 2 * freshetv1.MaxLookupRows
-	unsentBytes      = 4 * freshetv1.MaxLookupBytes
+	// UnsentBytes is the most memory that answers may take while they wait for the network.
+	UnsentBytes = 4 * freshetv1.MaxLookupBytes
 )
 
 func newGate() *admission.Gate {
 	return admission.New(admission.Limits{
-		QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: unsentBytes,
+		QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: UnsentBytes,
 	})
 }
 
-func (h *host) serverOptions() []grpc.ServerOption {
+// ServerOptions are those that the service needs of its port.
+func (s *Service) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(withBuffer),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}),
@@ -56,9 +58,9 @@ func (h *host) serverOptions() []grpc.ServerOption {
 var lookupMethods = "/" + freshetv1.LookupService_ServiceDesc.ServiceName + "/"
 
 // admit lets all else pass, so that an overloaded host can still be asked how it is.
-func (h *host) admit(ctx context.Context, method string) context.Context {
+func (s *Service) admit(ctx context.Context, method string) context.Context {
 	if !strings.HasPrefix(method, lookupMethods) {
 		return ctx
 	}
-	return h.gate.Enter(ctx)
+	return s.gate.Enter(ctx)
 }

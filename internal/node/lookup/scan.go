@@ -1,4 +1,4 @@
-package host
+package lookup
 
 import (
 	"cmp"
@@ -44,8 +44,8 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 }
 
 // Scan answers with one page of one partition.
-func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	held, table, err := h.find(request.Table)
+func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
+	held, table, err := s.find(request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (h *host) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fresh
 	}
 	switch {
 	case err != nil:
-		return nil, h.refuse(err)
+		return nil, s.Refuse(err)
 	case more:
 		page.NextPageToken = cursor{at.partition, next}.token()
 	case slices.Contains(held.holds, at.partition+1):
