@@ -15,6 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/lab/workload"
@@ -35,14 +38,22 @@ type plan struct {
 	regions  []string
 	budget   config.Rate
 	settings string
+	// hosts is how many each region has, if more than one.
+	hosts int
+	// grid is what values are rounded to before they are published.
+	grid grid.Grid
+	tls  bool
+	// unread leaves the lookups out.
+	unread bool
 }
 
-// cluster is three origin nodes, and in each region two relays and a host.
+// cluster is three origin nodes, and in each region two relays and some hosts.
 type cluster struct {
 	*local.Cluster
 	plan
 	b         *testing.B
 	table     string
+	format    row.Format
 	model     *workload.Model
 	publisher *client.Publisher
 	audiences []*workload.Audience // by host
@@ -58,8 +69,11 @@ func load(b *testing.B, p plan) *cluster {
 	table := p.workload.Tables[0]
 	c := &cluster{plan: p, b: b, table: table.Name, published: make(fingerprints, 1<<26)}
 	var err error
+	c.format, err = row.ParseFormat(string(table.Format))
+	must(b, err)
 	c.Cluster, err = local.Start(local.Plan{
-		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: 1, Dedicated: true, Budget: unlimited,
+		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: max(p.hosts, 1),
+		Dedicated: true, Budget: unlimited, TLS: p.tls,
 		Settings: fmt.Sprintf("cluster: bench\nstaleness: {target: %v, bound: %v}\ntables: [{name: %s, format: %s, dimension: %d}]\n%s",
 			c.real(10*time.Minute), c.real(15*time.Minute), table.Name, table.Format, table.Dimension, p.settings),
 	})
@@ -70,7 +84,7 @@ func load(b *testing.B, p plan) *cluster {
 	for _, host := range c.Hosts {
 		c.audiences = append(c.audiences, c.model.NewAudience(host.Region))
 	}
-	c.publisher, err = client.NewPublisher(b.Context(), local.Addresses(c.Origins), "bench")
+	c.publisher, err = client.NewPublisher(b.Context(), local.Addresses(c.Origins), "bench", c.As(trust.Trainer))
 	must(b, err)
 	b.Cleanup(func() { c.publisher.Close() })
 	must(b, c.AwaitReady(b.Context()))
@@ -90,11 +104,20 @@ func (c *cluster) setBudgets(budget config.Rate) {
 	}
 }
 
+// value returns a row's value as it is published.
+func (c *cluster) value(number int) []byte {
+	if c.grid.Exact() {
+		return c.model.Value(number)
+	}
+	_, id := c.model.Name(number)
+	return c.grid.Repack(nil, c.format, id, c.model.Value(number))
+}
+
 func (c *cluster) batch(updates []workload.Update) client.Batch {
 	batch := client.Batch{Table: c.table}
 	for _, update := range updates {
 		_, id := c.model.Name(update.Row)
-		value := c.model.Value(update.Row)
+		value := c.value(update.Row)
 		batch.IDs, batch.Values = append(batch.IDs, id), append(batch.Values, value...)
 		c.published.add(id, value)
 	}
@@ -104,7 +127,7 @@ func (c *cluster) batch(updates []workload.Update) client.Batch {
 // publishAll lets the first host keep up, so that no node needs memory for a backlog of the whole model.
 func (c *cluster) publishAll() {
 	const writers, batchRows = 16, 1 << 16
-	host, err := client.DialHost(c.b.Context(), c.Hosts[0].Address)
+	host, err := client.DialHost(c.b.Context(), c.Hosts[0].Address, c.As(trust.Reader))
 	must(c.b, err)
 	defer host.Close()
 	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
@@ -139,6 +162,9 @@ func (c *cluster) run(span time.Duration, eachMinute func()) {
 	defer stop()
 	var readers, writers errgroup.Group
 	for i, host := range c.Hosts {
+		if c.unread {
+			break
+		}
 		now := c.trained
 		readers.Go(func() error { return c.read(ctx, host, c.audiences[i], now) })
 	}
@@ -160,7 +186,7 @@ func (c *cluster) run(span time.Duration, eachMinute func()) {
 // read looks rows up until ctx ends, and fails on a value that was never published.
 func (c *cluster) read(ctx context.Context, process *local.Process, audience *workload.Audience, now time.Duration) error {
 	const together = 10 // lookups in one call
-	host, err := client.DialHost(ctx, process.Address)
+	host, err := client.DialHost(ctx, process.Address, c.As(trust.Reader))
 	if err != nil {
 		return err
 	}
@@ -206,7 +232,7 @@ func (c *cluster) converge() {
 }
 
 func (c *cluster) compare(ctx context.Context, process *local.Process) error {
-	host, err := client.DialHost(ctx, process.Address)
+	host, err := client.DialHost(ctx, process.Address, c.As(trust.Reader))
 	if err != nil {
 		return err
 	}
@@ -217,7 +243,7 @@ func (c *cluster) compare(ctx context.Context, process *local.Process) error {
 			return err
 		}
 		for i, id := range page.IDs {
-			if row, owner := c.model.Find(c.table, id); owner != workload.Own || !bytes.Equal(page.Value(i), c.model.Value(row)) {
+			if row, owner := c.model.Find(c.table, id); owner != workload.Own || !bytes.Equal(page.Value(i), c.value(row)) {
 				return fmt.Errorf("%s does not hold the last value of id %d", process.Name, id)
 			}
 		}

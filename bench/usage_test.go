@@ -11,6 +11,8 @@ import (
 // usage is what the kernel has counted for some processes.
 type usage struct {
 	cpuSeconds, written float64
+	// read counts the bytes read from sockets and files.
+	read float64
 	// resident is that of the largest.
 	resident float64
 }
@@ -25,6 +27,7 @@ func (c *cluster) usage(processes []*local.Process) (sum usage) {
 		must(c.b, err)
 		sum.cpuSeconds += stat.CPUTime()
 		sum.written += float64(io.WriteBytes)
+		sum.read += float64(io.RChar)
 		sum.resident = max(sum.resident, float64(stat.ResidentMemory()))
 	}
 	return sum

@@ -134,6 +134,9 @@ func (w *world) transmit(c *connection, i int) {
 		if from.node == w.stalling {
 			bytes = withoutProgress(bytes)
 		}
+		if from.node.takesOnlyRaw {
+			bytes = withoutForwarding(bytes)
+		}
 		if from.node.Site == home {
 			w.crossed += len(bytes)
 		}
@@ -176,7 +179,7 @@ func rowBytes(encoded []byte) (bytes int) {
 	var frame wire.Frame
 	_ = proto.Unmarshal(encoded, &frame) // Receive reports a malformed one
 	for _, message := range frame.Messages {
-		bytes += len(message.GetRows().GetBlock())
+		bytes += len(message.GetRows().GetBlock()) + len(message.GetForwarded().GetRows().GetBlock())
 	}
 	return bytes
 }

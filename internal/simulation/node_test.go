@@ -39,6 +39,8 @@ type node struct {
 	}
 	// swapped is 1 if the node's file lists its region's relays in the other order.
 	swapped int
+	// takesOnlyRaw has the node subscribe as a release does that knows nothing of forwarded blocks.
+	takesOnlyRaw bool
 	member
 	holding holding
 }

@@ -44,7 +44,7 @@ func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 	switch {
 	case a.running == nil:
 		return nil
-	case a.running.done() && len(s.transfers) == 0 && s.feed.Frontier() >= a.running.unseen:
+	case a.running.done() && len(s.transfers) == 0 && s.frontier() >= a.running.unseen:
 		a.running = nil
 		return &wire.Message{Body: &wire.Message_Audited{Audited: &wire.Audited{}}}
 	case a.running.canAsk() && len(a.running.unanswered) == 0:

@@ -30,7 +30,8 @@
 // Any call may come upon a row that memory has damaged. If Rows.Damaged is true afterwards, the
 // messages that the call returned must not be sent, and every session must end.
 //
-// Receivers that are level lack the same rows, so their sessions may share one Feed (convoy.go).
+// Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
+// and its Feed records nothing (forward.go).
 //
 // Nothing here locks, reads a clock or touches a socket.
 package feed

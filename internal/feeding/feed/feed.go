@@ -31,8 +31,6 @@ type Feed struct {
 	layers []priority.Ticket
 	delta  bool
 	eager  bool
-	// escorted: the session is in the convoy.
-	escorted bool
 	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
 	// Our value is no base for those.
 	ahead map[rowName]row.Version

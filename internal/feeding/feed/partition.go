@@ -32,13 +32,14 @@ type Partition struct {
 	restampedTo row.Version
 	bases       bases
 	feeds       []*Feed
-	convoy      convoy
+	log         blockLog
 }
 
 // NewPartition wraps a set of rows. What its feeds keep is charged to memory.
 func NewPartition(rows *rowset.Set, timeline *frontier.Timeline, planner *priority.Planner, memory *Memory) *Partition {
 	p := &Partition{Rows: rows, Timeline: timeline, planner: planner, history: planner.NewHistory(), account: account{memory: memory}}
 	p.bases.account = &p.account
+	p.log.first = 1 // so that zero names no block
 	memory.partitions.Add(1)
 	p.Settle(0)
 	return p
@@ -57,6 +58,8 @@ type Arrival struct {
 	Importance float32
 	// From is the feed, if any, whose receiver sent the row, and so needs no echo.
 	From *Feed
+	// block is the entry that is being made in the log for the row's block, if any.
+	block *loggedBlock
 }
 
 // Merge applies a row, unless the copy holds that version or a newer one.
@@ -80,9 +83,7 @@ func (p *Partition) merge(table *rowset.Table, likely store.Slot, r row.Row, arr
 	} else {
 		p.planner.Written(arrival.Now, change.ref)
 	}
-	for _, feed := range p.feeds {
-		feed.record(&change)
-	}
+	p.record(&change)
 	p.set(table, slot, r)
 }
 

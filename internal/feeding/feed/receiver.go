@@ -37,6 +37,7 @@ type Receiver struct {
 	applied  uint64
 	layer    assembly
 	numbered numberedTables
+	receipts receipts
 	// telling says that the sender wants more of the history, from told on.
 	telling bool
 	told    rowset.Cursor
@@ -92,11 +93,14 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 		return differences(r.partition.Rows, table, body.Digests)
 	case *wire.Message_Rows:
 		return nil, r.applyRows(context, body.Rows)
+	case *wire.Message_Forwarded:
+		return nil, r.applyForwarded(context, body.Forwarded)
 	case *wire.Message_Piece:
 		return nil, r.applyPiece(context, body.Piece)
 	case *wire.Message_Gone:
 		return nil, r.applyGone(context, body.Gone)
 	case *wire.Message_Progress:
+		r.receipts.acknowledgeAll()
 		return nil, r.advance(context, body.Progress)
 	}
 	return nil, errMalformed
@@ -120,29 +124,46 @@ func (r *Receiver) start(start *wire.Start) error {
 	return nil
 }
 
-func (r *Receiver) applyRows(context Context, block *wire.Rows) error {
-	id, resolved := r.numbered.resolve(block)
+func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
+	id, resolved := r.numbered.resolve(received)
 	if !resolved {
 		return errMalformed
 	}
-	table, err := r.partition.tableNamed(id)
-	if err != nil || table.ID().Dense() {
-		return errMalformed
-	}
-	context.Decoder.Recent = 0
-	if block.TableNumber != 0 {
-		context.Decoder.Recent = r.promised
-	}
-	r.finder.reset(table)
-	rows, err := context.Decoder.Decode(block.Block, table.ID(), &r.finder)
+	table, err := r.partition.rowTableNamed(id)
 	if err != nil {
 		return err
 	}
-	if block.UpperSum != 0 && block.UpperSum != context.Decoder.UpperSum() {
-		return coding.ErrBase
+	// What the session abbreviates is written out, so that the block can be decoded outside the session too.
+	block := &wire.Rows{Table: id, Block: received.Block, UpperSum: received.UpperSum, Recent: received.Recent}
+	if received.TableNumber != 0 {
+		block.Recent = uint64(r.promised)
 	}
-	r.apply(context, table, rows, block.Mend)
+	rows, err := r.decode(context.Decoder, table, block)
+	if err != nil {
+		return err
+	}
+	// Whoever is forwarded the block gets the whole checksum, even if our sender gave only half.
+	block.UpperSum = context.Decoder.UpperSum()
+	if received.Mend != nil {
+		block = nil // mends are not passed on
+	}
+	r.apply(context, table, rows, received.Mend, block)
+	r.applied++
 	return nil
+}
+
+// decode returns the rows of a block that has no table number, if they pass its checksum.
+func (r *Receiver) decode(decoder *coding.Decoder, table *rowset.Table, block *wire.Rows) ([]row.Row, error) {
+	decoder.Recent = row.Version(block.Recent)
+	r.finder.reset(table)
+	rows, err := decoder.Decode(block.Block, table.ID(), &r.finder)
+	if err != nil {
+		return nil, err
+	}
+	if block.UpperSum != 0 && block.UpperSum != decoder.UpperSum() {
+		return nil, coding.ErrBase
+	}
+	return rows, nil
 }
 
 func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
@@ -155,7 +176,8 @@ func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
 	if complete {
 		rows = append(rows, layer)
 	}
-	r.apply(context, table, rows, piece.Mend)
+	r.apply(context, table, rows, piece.Mend, nil)
+	r.applied++
 	return err
 }
 
@@ -168,14 +190,17 @@ func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
 	for i, key := range gone.Keys {
 		rows[i] = row.Row{Key: row.Key(key), Version: row.Version(gone.SenderFrontier)}
 	}
-	r.apply(context, table, rows, &wire.Mend{SenderFrontier: gone.SenderFrontier})
+	r.apply(context, table, rows, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
+	r.applied++
 	return nil
 }
 
-func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, mend *wire.Mend) {
+// apply merges rows. block is what they were decoded from, if it may be forwarded.
+func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, mend *wire.Mend, block *wire.Rows) {
 	p := r.partition
 	// Merging hides history: a row's first change since our frontier may be that old.
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
+	arrival.block = p.beginLogging(table, block, len(rows), context.Back)
 	slots := r.finder.slotsOf(table, rows)
 	for first := 0; first < len(rows); first += prefetch.Batch {
 		end := min(first+prefetch.Batch, len(rows))
@@ -187,7 +212,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 			}
 		}
 	}
-	r.applied++
+	p.finishLogging(context.Now, arrival.block, len(rows))
 }
 
 func (r *Receiver) advance(context Context, progress *wire.Progress) error {
@@ -234,4 +259,13 @@ func (p *Partition) tableNamed(id uint64) (*rowset.Table, error) {
 		return nil, fmt.Errorf("%x cannot be a table", id)
 	}
 	return p.Rows.Table(row.Table(id)), nil
+}
+
+// rowTableNamed is tableNamed for a block, which cannot hold a dense layer.
+func (p *Partition) rowTableNamed(id uint64) (*rowset.Table, error) {
+	table, err := p.tableNamed(id)
+	if err != nil || table.ID().Dense() {
+		return nil, errMalformed
+	}
+	return table, nil
 }

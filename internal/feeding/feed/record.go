@@ -20,10 +20,23 @@ type change struct {
 	measuredBase base
 }
 
-func (f *Feed) record(c *change) {
-	if f.escorted {
+// record notes a change for every receiver: in its feed, or once in the log for all that are forwarded its block.
+func (p *Partition) record(c *change) {
+	logged := c.block != nil
+	if logged {
+		c.block.keys = append(c.block.keys, c.new.Key)
+	}
+	if logged && len(p.log.readers) == len(p.feeds) {
 		return
 	}
+	for _, feed := range p.feeds {
+		if !logged || feed.sender == nil || !feed.sender.Forwarding() {
+			feed.record(c)
+		}
+	}
+}
+
+func (f *Feed) record(c *change) {
 	name := rowName{c.ref.Table, c.new.Key}
 	ahead, isAhead := f.ahead[name]
 	if isAhead && ahead <= c.new.Version {

@@ -35,13 +35,20 @@ type Sender struct {
 	uncompared bool
 	// marksSent is the time of the last mark that the receiver has.
 	marksSent time.Duration
-	// sent counts the messages that carry rows. In a convoy, levelAt is that count when the outbox was last empty.
-	sent, levelAt     uint64
+	// sent counts the messages that carry rows, apart from forwarded blocks.
+	sent              uint64
 	drained, restored bool
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
 	numbers tableNumbers
+
+	forwarding forwardingState
+	cursor     cursor
+	// awaitsReceipt says that the last Progress stopped short of a block that was not yet acknowledged.
+	awaitsReceipt bool
+	// The session will not forward again before retryAt. backoff is how long it last had to wait.
+	retryAt, backoff time.Duration
 }
 
 // Pace is what the connection can take.
@@ -80,13 +87,21 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	if f.delta && request.KnowsAbbreviations {
 		f.sender.numbers = tableNumbers{}
 	}
+	if f.eager && request.TakesForwarded {
+		f.sender.forwarding = catchingUp
+		f.sender.chooseForwarding(now)
+	}
 	return f.sender
 }
 
+// Feed returns the session's feed.
+func (s *Sender) Feed() *Feed { return s.feed }
+
 // Close ends the session. The feed goes on recording.
 func (s *Sender) Close() {
-	if s.feed.escorted {
-		s.leave()
+	if s.forwarding == forwarding {
+		s.forwarding = catchingUp
+		s.feed.partition.log.removeReader(s)
 	}
 	if s.feed.sender == s {
 		s.feed.sender = nil
@@ -166,15 +181,18 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 // Next appends what should be sent next, apart from dense layers and Progress.
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
-	if s.feed.escorted && s.Auditing() {
-		s.goAlone(now)
-	} else if s.feed.escorted && len(s.outbox) == 0 {
-		s.feed.partition.convoy.advance(now, pace, scratch)
-	}
+	s.chooseForwarding(now)
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
 		return append(out, message)
+	}
+	if s.forwarding == forwarding {
+		out = s.appendBlocks(pace, out)
+	}
+	// Digests take the receiver to hold every logged block, so they come after the last of those.
+	if s.hasBlocksToSend() {
+		return out
 	}
 	if s.checks == nil && s.opening.canAsk() {
 		out = append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
@@ -185,7 +203,12 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	if message := s.continueAudit(now, pace); message != nil {
 		return append(out, message)
 	}
-	return s.appendRows(now, pace, scratch, out)
+	if s.forwarding == forwarding {
+		return out
+	}
+	out = s.appendRows(now, pace, scratch, out)
+	s.chooseForwarding(now) // before the next block arrives, and is recorded
+	return out
 }
 
 // holdsBack reports whether rows must wait for the opening comparison.
@@ -199,11 +222,11 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 	if s.Comparing() || len(s.outbox) > 0 {
 		return nil
 	}
-	if s.Idle() {
-		s.drained, s.restored = true, s.restored || restored
-	}
+	drained, restored := s.wasLevel(restored)
+	s.drained, s.restored = s.drained || drained, s.restored || restored
 	from := s.promised
-	s.promised = max(from, s.Feed().Frontier())
+	s.promised = max(from, s.frontier())
+	s.awaitsReceipt = s.promised < s.feed.Frontier()
 	progress := &wire.Progress{
 		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
 		Drained: s.drained, Restored: s.restored,
@@ -221,12 +244,22 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 }
 
 // Idle reports whether the receiver has been sent all that this copy holds.
-func (s *Sender) Idle() bool {
-	next := s.pending()
-	return !s.Comparing() && len(s.outbox) == 0 && len(next.transfers) == 0 && next.feed.backlog.rows+next.feed.spill.rows == 0
+func (s *Sender) Idle() bool { return s.lacksOnlyBlocks() && !s.hasBlocksToSend() }
+
+// lacksOnlyBlocks reports whether the receiver has been sent all that this copy holds, but for what is in the log.
+func (s *Sender) lacksOnlyBlocks() bool {
+	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0
 }
 
-// HasNews reports whether a Progress now would be the first to say drained or restored.
+// HasNews reports whether a Progress is worth sending before the next ping: it would be the first to say
+// drained or restored, or the last one was held back for a receipt that has now come.
 func (s *Sender) HasNews(restored bool) bool {
-	return (!s.drained || restored && !s.restored) && s.Idle()
+	if s.awaitsReceipt && s.frontier() > s.promised {
+		return true
+	}
+	if s.drained && (s.restored || !restored) {
+		return false
+	}
+	drained, restored := s.wasLevel(restored)
+	return drained && !s.drained || restored && !s.restored
 }

@@ -69,6 +69,8 @@ type Conn struct {
 	// outbox is the small messages that go ahead of rows.
 	outbox  []*wire.Message
 	streams []*Stream
+	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
+	favoured *Stream
 	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
 	queues [lanes][]*Stream
 	round  [lanes]uint64

@@ -45,6 +45,7 @@ type Stream struct {
 	// late and onlyWayOut are as SetLateness left them.
 	late       int
 	onlyWayOut bool
+	standing   Standing
 }
 
 // Attach adds a session, which gets a turn after every ping, and whenever it asks for one.
@@ -61,6 +62,9 @@ func (s *Stream) Detach() {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.favoured == s {
+		c.favoured = nil
+	}
 	isThis := func(other *Stream) bool { return other == s }
 	c.streams = slices.DeleteFunc(c.streams, isThis)
 	for lane := range lanes {
@@ -118,7 +122,7 @@ func (c *Conn) enqueue(stream *Stream, lane Lane) {
 		return
 	}
 	stream.waiting[lane] = true
-	stream.round[lane] = c.round[lane] + evenWait>>stream.late
+	stream.round[lane] = c.round[lane] + stream.wait()
 	queue := c.queues[lane]
 	place := sort.Search(len(queue), func(i int) bool { return queue[i].round[lane] > stream.round[lane] })
 	c.queues[lane] = slices.Insert(queue, place, stream)

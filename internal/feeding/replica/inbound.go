@@ -46,7 +46,9 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	}
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.Partition.Subscribe()
-	if !peer.Local() {
+	if peer.Local() {
+		request.TakesForwarded = true
+	} else {
 		c.Partition.AddHints(now, request)
 	}
 	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver}
@@ -108,7 +110,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.accept(context.Now, c.SessionOf(peer, message), body.Subscribe, decodePosition(message.Position))
 	case *wire.Message_Question, *wire.Message_Answer:
 		c.Policy.HandleOther(peer, context, message)
-	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check:
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt:
 		if out := c.OutboundTo(peer); out != nil && out.Number == message.Session {
 			c.handleAsSender(context.Now, out, message)
 		}
@@ -155,6 +157,9 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 	if err != nil {
 		return err
 	}
+	if receipt := in.Receiver.TakeReceipt(); receipt != nil {
+		in.Post(&wire.Message{Body: &wire.Message_Receipt{Receipt: receipt}})
+	}
 	if found := c.Partition.Mended - mended; found > 0 {
 		c.Log.Warn("mended rows that had diverged", "from", in.Peer.Remote.Name, "rows", found)
 	}
@@ -171,7 +176,7 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 		c.endOutrun()
 		c.Policy.HandleProgress(context.Now, in)
 	case c.Partition.Changed != changed:
-		c.NotifyAll()
+		c.notifyLacking()
 	}
 	if c.Partition.Changed != changed {
 		c.dropMisled(in)

@@ -146,6 +146,14 @@ func (c *Copy) handleAsSender(now time.Duration, out *Outbound, message *wire.Me
 		c.closeOutbound(out, keepForSibling)
 	case *wire.Message_Check:
 		c.answerCheck(now, out, body.Check)
+	case *wire.Message_Receipt:
+		if err := out.Sender.HandleReceipt(now, body.Receipt); err != nil {
+			c.fail(out, err)
+			return
+		}
+		if !out.Sender.Idle() || out.Sender.HasNews(c.Policy.Restored()) {
+			out.notify()
+		}
 	case *wire.Message_Hurry:
 		c.Policy.HandleHurry(now, out)
 	case *wire.Message_Reads:
@@ -173,6 +181,15 @@ func (c *Copy) AuditReceivers(except *Peer) {
 func (c *Copy) NotifyAll() {
 	for _, out := range c.Outbound {
 		out.notify()
+	}
+}
+
+// notifyLacking wakes only the sessions that have something to send, and so not the one back to the rows' sender.
+func (c *Copy) notifyLacking() {
+	for _, out := range c.Outbound {
+		if !out.Sender.Idle() {
+			out.notify()
+		}
 	}
 }
 
@@ -218,12 +235,20 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.announce(turn.Now, messages[before])
 	}
 	out.noteLateness(turn.Now)
-	if turn.Pace.Serving && restored {
-		out.Sender.Join()
-	}
+	out.stream.SetStanding(out.standing())
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing())
 	out.stream.RequestTurns(more, out.Sender.HasLayer())
 	return messages
+}
+
+func (out *Outbound) standing() mux.Standing {
+	switch {
+	case out.Sender.Forwarding():
+		return mux.Forwarding
+	case out.Sender.CatchingUp():
+		return mux.Behind
+	}
+	return mux.Ordinary
 }
 
 // noteLateness tells the connection how far a session across sites is behind. That needs no proof: a guessed

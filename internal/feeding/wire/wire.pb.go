@@ -480,6 +480,7 @@ type Message struct {
 	//	*Message_Unsubscribe
 	//	*Message_Hurry
 	//	*Message_Check
+	//	*Message_Receipt
 	//	*Message_Start
 	//	*Message_Digests
 	//	*Message_Rows
@@ -489,6 +490,7 @@ type Message struct {
 	//	*Message_Audited
 	//	*Message_End
 	//	*Message_Checked
+	//	*Message_Forwarded
 	//	*Message_Question
 	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -608,6 +610,15 @@ func (x *Message) GetCheck() *Check {
 	return nil
 }
 
+func (x *Message) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStart() *Start {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Start); ok {
@@ -689,6 +700,15 @@ func (x *Message) GetChecked() *Checked {
 	return nil
 }
 
+func (x *Message) GetForwarded() *Forwarded {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Forwarded); ok {
+			return x.Forwarded
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetQuestion() *Question {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Question); ok {
@@ -736,6 +756,10 @@ type Message_Check struct {
 	Check *Check `protobuf:"bytes,50,opt,name=check,proto3,oneof"`
 }
 
+type Message_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,85,opt,name=receipt,proto3,oneof"`
+}
+
 type Message_Start struct {
 	// From the sender.
 	Start *Start `protobuf:"bytes,7,opt,name=start,proto3,oneof"`
@@ -773,6 +797,10 @@ type Message_Checked struct {
 	Checked *Checked `protobuf:"bytes,51,opt,name=checked,proto3,oneof"`
 }
 
+type Message_Forwarded struct {
+	Forwarded *Forwarded `protobuf:"bytes,86,opt,name=forwarded,proto3,oneof"`
+}
+
 type Message_Question struct {
 	// Outside any session. An answer repeats its question's number in `session`.
 	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
@@ -794,6 +822,8 @@ func (*Message_Hurry) isMessage_Body() {}
 
 func (*Message_Check) isMessage_Body() {}
 
+func (*Message_Receipt) isMessage_Body() {}
+
 func (*Message_Start) isMessage_Body() {}
 
 func (*Message_Digests) isMessage_Body() {}
@@ -811,6 +841,8 @@ func (*Message_Audited) isMessage_Body() {}
 func (*Message_End) isMessage_Body() {}
 
 func (*Message_Checked) isMessage_Body() {}
+
+func (*Message_Forwarded) isMessage_Body() {}
 
 func (*Message_Question) isMessage_Body() {}
 
@@ -919,8 +951,10 @@ type Subscribe struct {
 	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
 	// The same for Rows.table_number.
 	KnowsAbbreviations bool `protobuf:"varint,61,opt,name=knows_abbreviations,json=knowsAbbreviations,proto3" json:"knows_abbreviations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The receiver takes Forwarded, and answers with Receipt. An older release does not.
+	TakesForwarded bool `protobuf:"varint,85,opt,name=takes_forwarded,json=takesForwarded,proto3" json:"takes_forwarded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1026,6 +1060,13 @@ func (x *Subscribe) GetKnowsGrids() bool {
 func (x *Subscribe) GetKnowsAbbreviations() bool {
 	if x != nil {
 		return x.KnowsAbbreviations
+	}
+	return false
+}
+
+func (x *Subscribe) GetTakesForwarded() bool {
+	if x != nil {
+		return x.TakesForwarded
 	}
 	return false
 }
@@ -1788,7 +1829,9 @@ type Rows struct {
 	UpperSum uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
 	// The session's number for the table, from 1 up. Only the first message with each number has `table` too.
 	// If it is set, the block's versions count from the end of the last Progress, or else from Subscribe.frontier.
-	TableNumber   uint32 `protobuf:"varint,5,opt,name=table_number,json=tableNumber,proto3" json:"table_number,omitempty"`
+	TableNumber uint32 `protobuf:"varint,5,opt,name=table_number,json=tableNumber,proto3" json:"table_number,omitempty"`
+	// If there is no table_number, the block's versions count from this one.
+	Recent        uint64 `protobuf:"varint,85,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,6 +1901,141 @@ func (x *Rows) GetTableNumber() uint32 {
 	return 0
 }
 
+func (x *Rows) GetRecent() uint64 {
+	if x != nil {
+		return x.Recent
+	}
+	return 0
+}
+
+// Forwarded is a block as the sender itself received it. The receiver may not hold its bases.
+// No Progress counts it, or rests on it, unless a Receipt has said that it was applied.
+type Forwarded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no table_number and no mend.
+	Rows *Rows `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Names the run of blocks that the session has forwarded without a break. It is never zero.
+	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The block's place in its run. It rises, and may skip.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarded) Reset() {
+	*x = Forwarded{}
+	mi := &file_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarded) ProtoMessage() {}
+
+func (x *Forwarded) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
+func (*Forwarded) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Forwarded) GetRows() *Rows {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Forwarded) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Forwarded) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Receipt says how far the receiver has got in a run of forwarded blocks.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Every block with a lower offset has been applied.
+	Applied uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The next could not be decoded, and the rest of the run will be ignored.
+	Failed        bool `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_wire_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Receipt) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Receipt) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Receipt) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
 // Piece is the next part of a dense layer. A layer of no size is deleted.
 type Piece struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1876,7 +2054,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2066,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2079,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -1972,7 +2150,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2162,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2175,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -2043,7 +2221,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2233,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2246,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -2129,7 +2307,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2319,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2332,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 // Reads counts a receiver's lookups since its last report.
@@ -2173,7 +2351,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2363,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2376,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -2247,7 +2425,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2437,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2450,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -2302,7 +2480,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2492,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2505,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -2370,7 +2548,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2560,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2573,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Wait) GetRegion() string {
@@ -2424,7 +2602,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2614,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2627,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -2478,7 +2656,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2668,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2681,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -2541,7 +2719,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2731,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2744,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -2635,7 +2813,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xcb\a\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xb7\b\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +
@@ -2645,7 +2823,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x05reads\x18\x05 \x01(\v2\x13.freshet.wire.ReadsH\x00R\x05reads\x12=\n" +
 	"\vunsubscribe\x18\x06 \x01(\v2\x19.freshet.wire.UnsubscribeH\x00R\vunsubscribe\x12+\n" +
 	"\x05hurry\x18\x0f \x01(\v2\x13.freshet.wire.HurryH\x00R\x05hurry\x12+\n" +
-	"\x05check\x182 \x01(\v2\x13.freshet.wire.CheckH\x00R\x05check\x12+\n" +
+	"\x05check\x182 \x01(\v2\x13.freshet.wire.CheckH\x00R\x05check\x121\n" +
+	"\areceipt\x18U \x01(\v2\x15.freshet.wire.ReceiptH\x00R\areceipt\x12+\n" +
 	"\x05start\x18\a \x01(\v2\x13.freshet.wire.StartH\x00R\x05start\x121\n" +
 	"\adigests\x18\b \x01(\v2\x15.freshet.wire.DigestsH\x00R\adigests\x12(\n" +
 	"\x04rows\x18\t \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
@@ -2655,7 +2834,8 @@ const file_wire_proto_rawDesc = "" +
 	"\bprogress\x18\f \x01(\v2\x16.freshet.wire.ProgressH\x00R\bprogress\x121\n" +
 	"\aaudited\x18\r \x01(\v2\x15.freshet.wire.AuditedH\x00R\aaudited\x12%\n" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x121\n" +
-	"\achecked\x183 \x01(\v2\x15.freshet.wire.CheckedH\x00R\achecked\x124\n" +
+	"\achecked\x183 \x01(\v2\x15.freshet.wire.CheckedH\x00R\achecked\x127\n" +
+	"\tforwarded\x18V \x01(\v2\x17.freshet.wire.ForwardedH\x00R\tforwarded\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
 	"\x04bodyJ\x04\b(\x10)\"\x86\x01\n" +
@@ -2664,7 +2844,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xe5\x02\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\x8e\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -2678,7 +2858,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12\x1f\n" +
 	"\vknows_grids\x18< \x01(\bR\n" +
 	"knowsGrids\x12/\n" +
-	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\"\r\n" +
+	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
+	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
 	"\x05Hurry\"\xfe\x01\n" +
 	"\x05Start\x12\x1a\n" +
@@ -2727,13 +2908,22 @@ const file_wire_proto_rawDesc = "" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
 	"\x06values\x18\b \x03(\x06R\x06values\"/\n" +
 	"\x04Mend\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\x9a\x01\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xb2\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12&\n" +
 	"\x04mend\x18\x03 \x01(\v2\x12.freshet.wire.MendR\x04mend\x12\x1b\n" +
 	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\x12!\n" +
-	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\"\xcd\x01\n" +
+	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12\x16\n" +
+	"\x06recent\x18U \x01(\x04R\x06recent\"]\n" +
+	"\tForwarded\x12&\n" +
+	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"M\n" +
+	"\aReceipt\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\"\xcd\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
@@ -2801,7 +2991,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),       // 0: freshet.wire.Frame
 	(*Health)(nil),      // 1: freshet.wire.Health
@@ -2824,17 +3014,19 @@ var file_wire_proto_goTypes = []any{
 	(*Differences)(nil), // 18: freshet.wire.Differences
 	(*Mend)(nil),        // 19: freshet.wire.Mend
 	(*Rows)(nil),        // 20: freshet.wire.Rows
-	(*Piece)(nil),       // 21: freshet.wire.Piece
-	(*Gone)(nil),        // 22: freshet.wire.Gone
-	(*Progress)(nil),    // 23: freshet.wire.Progress
-	(*Audited)(nil),     // 24: freshet.wire.Audited
-	(*Reads)(nil),       // 25: freshet.wire.Reads
-	(*Question)(nil),    // 26: freshet.wire.Question
-	(*Answer)(nil),      // 27: freshet.wire.Answer
-	(*Wait)(nil),        // 28: freshet.wire.Wait
-	(*Note)(nil),        // 29: freshet.wire.Note
-	(*Delivery)(nil),    // 30: freshet.wire.Delivery
-	(*Backlog)(nil),     // 31: freshet.wire.Backlog
+	(*Forwarded)(nil),   // 21: freshet.wire.Forwarded
+	(*Receipt)(nil),     // 22: freshet.wire.Receipt
+	(*Piece)(nil),       // 23: freshet.wire.Piece
+	(*Gone)(nil),        // 24: freshet.wire.Gone
+	(*Progress)(nil),    // 25: freshet.wire.Progress
+	(*Audited)(nil),     // 26: freshet.wire.Audited
+	(*Reads)(nil),       // 27: freshet.wire.Reads
+	(*Question)(nil),    // 28: freshet.wire.Question
+	(*Answer)(nil),      // 29: freshet.wire.Answer
+	(*Wait)(nil),        // 30: freshet.wire.Wait
+	(*Note)(nil),        // 31: freshet.wire.Note
+	(*Delivery)(nil),    // 32: freshet.wire.Delivery
+	(*Backlog)(nil),     // 33: freshet.wire.Backlog
 }
 var file_wire_proto_depIdxs = []int32{
 	4,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -2845,33 +3037,36 @@ var file_wire_proto_depIdxs = []int32{
 	6,  // 5: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	7,  // 6: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
 	18, // 7: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	25, // 8: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	27, // 8: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	8,  // 9: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
 	9,  // 10: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
 	12, // 11: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	10, // 12: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	16, // 13: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	20, // 14: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	21, // 15: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	22, // 16: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	23, // 17: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	24, // 18: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	15, // 19: freshet.wire.Message.end:type_name -> freshet.wire.End
-	13, // 20: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	26, // 21: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	27, // 22: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	14, // 23: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	11, // 24: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	17, // 25: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	19, // 26: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	19, // 27: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	28, // 28: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	30, // 29: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 12: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	10, // 13: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	16, // 14: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	20, // 15: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	23, // 16: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	24, // 17: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	25, // 18: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	26, // 19: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	15, // 20: freshet.wire.Message.end:type_name -> freshet.wire.End
+	13, // 21: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	21, // 22: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	28, // 23: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	29, // 24: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	14, // 25: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	11, // 26: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	17, // 27: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	19, // 28: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	20, // 29: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	19, // 30: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	30, // 31: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	32, // 32: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2886,6 +3081,7 @@ func file_wire_proto_init() {
 		(*Message_Unsubscribe)(nil),
 		(*Message_Hurry)(nil),
 		(*Message_Check)(nil),
+		(*Message_Receipt)(nil),
 		(*Message_Start)(nil),
 		(*Message_Digests)(nil),
 		(*Message_Rows)(nil),
@@ -2895,6 +3091,7 @@ func file_wire_proto_init() {
 		(*Message_Audited)(nil),
 		(*Message_End)(nil),
 		(*Message_Checked)(nil),
+		(*Message_Forwarded)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
 	}
@@ -2904,7 +3101,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

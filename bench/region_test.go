@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/grid"
+)
+
+// precisions has the grid that `precision: auto` settles on for the reference workload. The benchmarks
+// round to it themselves, so that they need not wait for it, and can measure a release that has no grids.
+var precisions = []struct {
+	name string
+	grid grid.Grid
+}{
+	{"exact", grid.Grid{}},
+	{"auto", grid.Grid{Step: 1.0 / (1 << 11)}},
+}
+
+// oneRegion is the reference workload in one region, under TLS, with hosts that are not read.
+func oneRegion(b *testing.B, hosts int, rounding grid.Grid) plan {
+	p := reference(b)
+	p.regions, p.hosts, p.grid, p.tls, p.unread = p.regions[:1], hosts, rounding, true, true
+	return p
+}
+
+// BenchmarkRegionCPU measures what a row that enters a region costs its two relays and a plain host.
+// It runs with all the hosts and then with only one, and so can tell the relays' own cost from what each host adds.
+//
+// Writes are spread evenly and the link has room for all, so every published row enters the region.
+func BenchmarkRegionCPU(b *testing.B) {
+	const hosts = 5
+	for _, precision := range precisions {
+		b.Run(precision.name, func(b *testing.B) {
+			p := oneRegion(b, hosts, precision.grid)
+			p.budget = unlimited
+			writes := &p.workload.Populations[0].Writes
+			writes.Skew, writes.Changed, writes.Within = 0, 0.002, time.Second
+			c := load(b, p)
+			c.run(5*time.Minute, func() {})
+			all := c.cpuPerRow(10 * time.Minute)
+			c.converge()
+			for _, host := range c.Hosts[1:] {
+				host.Kill()
+			}
+			c.Hosts = c.Hosts[:1]
+			c.run(time.Minute, func() {})
+			one := c.cpuPerRow(10 * time.Minute)
+			c.converge()
+
+			added := (all.relays - one.relays) / (hosts - 1)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(min(all.rowsPerSecond, one.rowsPerSecond), "rows/s")
+			b.ReportMetric(one.relays-added, "relays-µs/row")
+			b.ReportMetric(added, "relays-µs/row/host")
+			b.ReportMetric(all.host, "host-µs/row")
+		})
+	}
+}
+
+// rowCost is the microseconds of CPU for each published row, of all relays together and of one host.
+type rowCost struct{ relays, host, rowsPerSecond float64 }
+
+func (c *cluster) cpuPerRow(span time.Duration) rowCost {
+	relays, hosts := c.usage(c.allRelays()), c.usage(c.Hosts)
+	began, rowsBefore := time.Now(), c.rows
+	c.runInTime(span)
+	rows := float64(c.rows - rowsBefore)
+	return rowCost{
+		relays:        (c.usage(c.allRelays()).cpuSeconds - relays.cpuSeconds) * 1e6 / rows,
+		host:          (c.usage(c.Hosts).cpuSeconds - hosts.cpuSeconds) * 1e6 / rows / float64(len(c.Hosts)),
+		rowsPerSecond: rows / time.Since(began).Seconds(),
+	}
+}
+
+// runInTime is run, and fails if the trainer falls behind.
+func (c *cluster) runInTime(span time.Duration) {
+	began := time.Now()
+	c.run(span, func() {})
+	if took := time.Since(began); took > c.real(span)*11/10 {
+		c.b.Errorf("training took %v and not %v, so the figures are void: lower -speed or -size", took, c.real(span))
+	}
+}
+
+// BenchmarkRegionBytes measures what a relay sends to the 19 plain hosts of its shard while the
+// other relay is down, at the reference budget. It works that out for a shard of 125 GB, in real time.
+func BenchmarkRegionBytes(b *testing.B) {
+	const (
+		hosts      = 19
+		shardBytes = 125e9
+		span       = 10 * time.Minute
+		// The kernel counts what the hosts read. A full Ethernet frame carries 1,448 of those bytes in 1,538.
+		framing = 1538.0 / 1448
+	)
+	for _, precision := range precisions {
+		b.Run(precision.name, func(b *testing.B) {
+			c := load(b, oneRegion(b, hosts, precision.grid))
+			c.run(10*time.Minute, func() {})
+			c.allRelays()[0].Kill()
+			c.run(10*time.Minute, func() {})
+			before, rowsBefore := c.usage(c.Hosts).read, c.rows
+			c.runInTime(span)
+			sent := (c.usage(c.Hosts).read - before) * framing
+
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(sent/hosts/float64(c.rows-rowsBefore), "B/published-row/host")
+			b.ReportMetric(8*sent/span.Seconds()*shardBytes/float64(c.bytes)/1e9, fmt.Sprintf("Gbit/s-to-%d-hosts", hosts))
+			c.converge()
+		})
+	}
+}

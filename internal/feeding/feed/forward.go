@@ -1,0 +1,202 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A receiver in the same site that has caught up holds the same rows as its sender, and so the same
+// bases. It can decode the very blocks that its sender decodes. So its session forwards those, byte
+// for byte, from the partition's log (blocklog.go), and its feed records nothing but dense layers.
+//
+//	                the backlog is empty
+//	  catchingUp  ───────────────────────►  forwarding
+//	  (raw rows)  ◄───────────────────────  (logged blocks)
+//	                the receiver cannot decode a block,
+//	                or falls off the end of the log,
+//	                or lacks a row that is in no block
+//
+// That the receiver has the same bases is only a guess: it may have a second sender, or rows that
+// the comparison has yet to reach. A wrong guess fails the block's checksum, and does no harm,
+// because a forwarded block counts for nothing until the receiver has acknowledged it (receipt.go).
+// A session that stops forwarding puts the rows of all other blocks in its backlog, and carries on.
+
+// forwardingState says how a session's rows travel. It is independent of its comparisons.
+type forwardingState uint8
+
+const (
+	// neverForwarding: the receiver is in another site, or runs a release that cannot take forwarded blocks.
+	neverForwarding forwardingState = iota
+	// catchingUp: the feed records each change, and rows are sent raw.
+	catchingUp
+	// forwarding: the session reads the log.
+	forwarding
+)
+
+// cursor is a session's place in the log, while it is forwarding.
+//
+// Invariant: began <= unacknowledged <= next <= the log's end.
+type cursor struct {
+	// began is the first block of this run of forwarding, and names the run. It began at beganAt.
+	began   uint64
+	beganAt time.Duration
+	// unacknowledged is the first block that the receiver may lack, and next the first that it has not been sent.
+	unacknowledged, next uint64
+	// drainedAt and restoredAt are the blocks before which all must be
+	// acknowledged for the receiver to be told so, or zero if that is not yet known.
+	drainedAt, restoredAt uint64
+}
+
+// A session that stops forwarding waits before it tries again, and twice as long each
+// time. So a receiver that cannot decode the blocks costs little more than raw rows do.
+const (
+	shortestBackoff = 50 * time.Millisecond
+	longestBackoff  = 5 * time.Second
+)
+
+// Forwarding reports whether the receiver is being sent the blocks that this copy receives.
+func (s *Sender) Forwarding() bool { return s.forwarding == forwarding }
+
+// CatchingUp reports whether the session has raw rows to send, and will forward blocks once it has sent them all.
+func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.lacksRows() }
+
+// lacksRows reports whether the backlog has anything but dense layers.
+func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > len(f.layers) }
+
+// chooseForwarding starts or stops forwarding, as the backlog requires.
+func (s *Sender) chooseForwarding(now time.Duration) {
+	f := s.feed
+	switch {
+	case s.forwarding == forwarding && f.lacksRows():
+		s.stopForwarding(now) // any block may need one of those rows as a base
+	case s.forwarding == catchingUp && !f.lacksRows() && s.checks == nil && now >= s.retryAt:
+		log := &f.partition.log
+		s.forwarding = forwarding
+		s.cursor = cursor{began: log.end(), beganAt: now, unacknowledged: log.end(), next: log.end()}
+		log.readers = append(log.readers, s)
+	}
+}
+
+// stopForwarding has the feed record the rows of every block that the receiver has not acknowledged.
+func (s *Sender) stopForwarding(now time.Duration) {
+	log := &s.feed.partition.log
+	for _, block := range log.since(s.cursor.unacknowledged) {
+		if block.from != s.feed {
+			s.feed.recordBlock(now, block)
+		}
+	}
+	if now-s.cursor.beganAt > longestBackoff {
+		s.backoff = 0
+	}
+	s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
+	s.forwarding, s.retryAt = catchingUp, now+s.backoff
+	log.removeReader(s)
+}
+
+// recordBlock believes that the receiver lacks a block's rows.
+func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
+	floor := max(block.floor, f.claimed)
+	for _, key := range block.keys {
+		slot, present := block.table.Find(key)
+		if !present {
+			continue // its tombstone was dropped, so the session is Outrun
+		}
+		ref := refOf(block.table, slot)
+		if entry, lacked := f.lacking(ref); !lacked || entry.floor > floor {
+			f.believe(now, ref, holding{}, floor)
+		}
+	}
+}
+
+// appendBlocks appends about a message's worth of the blocks that the receiver has not been sent.
+func (s *Sender) appendBlocks(pace Pace, out []*wire.Message) []*wire.Message {
+	log := &s.feed.partition.log
+	for bytes := 0; bytes < pace.Bytes && s.hasBlocksToSend(); {
+		block := log.at(s.cursor.next)
+		forwarded := &wire.Forwarded{Rows: block.rows, Run: s.cursor.began, Offset: s.cursor.next - s.cursor.began}
+		out = append(out, &wire.Message{Body: &wire.Message_Forwarded{Forwarded: forwarded}})
+		bytes += len(block.rows.Block)
+		s.cursor.next++
+		s.skipOwnBlocks()
+	}
+	return out
+}
+
+func (s *Sender) hasBlocksToSend() bool {
+	return s.forwarding == forwarding && s.cursor.next < s.feed.partition.log.end()
+}
+
+// skipOwnBlocks moves the cursor past the blocks that came from the receiver itself.
+func (s *Sender) skipOwnBlocks() {
+	log, at := &s.feed.partition.log, &s.cursor
+	for at.next < log.end() && log.at(at.next).from == s.feed {
+		at.next++
+	}
+	for at.unacknowledged < at.next && log.at(at.unacknowledged).from == s.feed {
+		at.unacknowledged++
+	}
+}
+
+// HandleReceipt takes the receiver's word on the blocks that were forwarded to it.
+func (s *Sender) HandleReceipt(now time.Duration, receipt *wire.Receipt) error {
+	at := &s.cursor
+	if s.forwarding != forwarding || receipt.Run != at.began {
+		return nil // the rows of that run went into the backlog when it ended
+	}
+	if receipt.Applied > at.next-at.began {
+		return errMalformed
+	}
+	at.unacknowledged = max(at.unacknowledged, at.began+receipt.Applied)
+	s.skipOwnBlocks()
+	if receipt.Failed {
+		s.stopForwarding(now)
+	}
+	s.feed.partition.log.trim()
+	return nil
+}
+
+// frontier returns the version up to which the receiver holds every change, once it has handled all that it was sent.
+func (s *Sender) frontier() row.Version {
+	log, frontier := &s.feed.partition.log, s.feed.Frontier()
+	if s.forwarding == forwarding && s.cursor.unacknowledged < log.end() {
+		frontier = min(frontier, log.at(s.cursor.unacknowledged).floor)
+	}
+	return frontier
+}
+
+// wasLevel reports whether the receiver holds all that this copy held at some moment of the session, and
+// whether that is so of a moment when this copy was restored. restored says whether it is restored now.
+//
+// Under a steady stream some block is always on its way. So a session that is
+// forwarding notes the end of the log at such a moment, and waits for the receiver to pass it.
+func (s *Sender) wasLevel(restored bool) (drained, sinceRestored bool) {
+	if s.forwarding != forwarding {
+		return s.Idle(), restored && s.Idle()
+	}
+	at := &s.cursor
+	if s.lacksOnlyBlocks() {
+		end := s.feed.partition.log.end()
+		if at.drainedAt == 0 {
+			at.drainedAt = end
+		}
+		if at.restoredAt == 0 && restored {
+			at.restoredAt = end
+		}
+	}
+	passed := func(block uint64) bool { return block != 0 && at.unacknowledged >= block }
+	return passed(at.drainedAt), passed(at.restoredAt)
+}
+
+// Backlog returns how many rows the receiver has yet to be sent, and about how many bytes they will take.
+func (s *Sender) Backlog() (rows int, bytes int64) {
+	rows, bytes = s.feed.Backlog()
+	if s.forwarding == forwarding {
+		for _, block := range s.feed.partition.log.since(s.cursor.next) {
+			rows += len(block.keys)
+			bytes += int64(len(block.rows.Block))
+		}
+	}
+	return rows, bytes
+}

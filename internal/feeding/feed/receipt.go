@@ -1,0 +1,67 @@
+package feed
+
+import (
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// receipts is a receiver's account of the latest run of forwarded blocks; see forward.go.
+type receipts struct {
+	// run names the run. The receiver has applied the blocks at all offsets below applied.
+	run, applied uint64
+	// failed says that a block of the run could not be decoded. The rest of the run is then
+	// ignored, since the sender will send its rows again.
+	failed bool
+	// unacknowledged is the size of the blocks that were applied since the last receipt.
+	unacknowledged int
+	// due says that a receipt should be sent now.
+	due bool
+}
+
+// receiptBytes is how much a receiver applies before it says so unasked, which keeps its sender's log short.
+const receiptBytes = leastLogBytes / 8
+
+func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) error {
+	if forwarded.Rows == nil || forwarded.Rows.Mend != nil {
+		return errMalformed
+	}
+	if forwarded.Run != r.receipts.run {
+		r.receipts = receipts{run: forwarded.Run}
+	}
+	if r.receipts.failed {
+		return nil
+	}
+	table, err := r.partition.rowTableNamed(forwarded.Rows.Table)
+	if err != nil {
+		return err
+	}
+	rows, err := r.decode(context.Decoder, table, forwarded.Rows)
+	if err != nil {
+		r.receipts.failed, r.receipts.due = true, true
+		return nil
+	}
+	r.apply(context, table, rows, nil, forwarded.Rows)
+	r.receipts.applied = forwarded.Offset + 1
+	r.receipts.unacknowledged += len(forwarded.Rows.Block)
+	if r.receipts.unacknowledged >= receiptBytes {
+		r.receipts.due = true
+	}
+	return nil
+}
+
+// acknowledgeAll makes a receipt due, if any block is waiting for one. It follows
+// each Progress, since the sender cannot promise a frontier beyond such a block.
+func (r *receipts) acknowledgeAll() {
+	if r.unacknowledged > 0 {
+		r.due = true
+	}
+}
+
+// TakeReceipt returns the receipt that is due to the sender, or nil. A receiver that
+// has subscribed with TakesForwarded must call it after each Handle, and send what it returns.
+func (r *Receiver) TakeReceipt() *wire.Receipt {
+	if !r.receipts.due {
+		return nil
+	}
+	r.receipts.due, r.receipts.unacknowledged = false, 0
+	return &wire.Receipt{Run: r.receipts.run, Applied: r.receipts.applied, Failed: r.receipts.failed}
+}

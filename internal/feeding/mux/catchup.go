@@ -1,0 +1,46 @@
+package mux
+
+// Inside a site, a session that is behind sends raw rows, and one that has caught up forwards coded blocks,
+// which may be a fifth of the size. So a connection can have room for all of its sessions' blocks and not for
+// their raw rows. If sessions that are behind shared it evenly, none of them would ever catch up.
+//
+// A connection therefore favours one such session until it has caught up, and then the next. Those that
+// are forwarding are favoured too, so that they stay there. The others still have turns, only fewer.
+
+// favouredWait gives a stream eight turns for each of another's. With 40 partitions on a connection,
+// the favoured one catches up if the connection has room for a seventh of all their raw rows.
+const favouredWait = evenWait / 8
+
+// Standing says how far a session inside a site is from forwarding.
+type Standing uint8
+
+const (
+	// Ordinary: the session has no rows waiting, or has nothing to gain by catching up.
+	Ordinary Standing = iota
+	// Behind: it has raw rows to send, and will forward blocks after the last of them.
+	Behind
+	// Forwarding: it has caught up.
+	Forwarding
+)
+
+// SetStanding records the session's standing. Call it at the end of each turn.
+func (s *Stream) SetStanding(standing Standing) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.standing = standing
+	switch {
+	case standing == Behind && c.favoured == nil:
+		c.favoured = s
+	case standing != Behind && c.favoured == s:
+		c.favoured = nil
+	}
+}
+
+// wait returns how many rounds a stream that joins a queue waits for its turn. It needs the connection's lock.
+func (s *Stream) wait() uint64 {
+	if s.standing == Forwarding || s.conn.favoured == s {
+		return favouredWait
+	}
+	return evenWait >> s.late
+}
