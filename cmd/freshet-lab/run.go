@@ -29,19 +29,20 @@ type runCommand struct {
 	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 	Format   *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
 
-	System      *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
-	Policy      *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
-	TopKEvery   *scenario.Span       `group:"System" name:"top-k-every" placeholder:"10m" help:"Model time between the rounds of top-k."`
-	TopKShare   *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
-	Coding      *string              `group:"System" placeholder:"delta" help:"delta or raw."`
-	Precision   *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
-	NoBound     *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
-	Regions     *int                 `group:"System" placeholder:"4" help:"How many regions there are."`
-	Shards      *int                 `group:"System" placeholder:"2" help:"How many shards each region has."`
-	Copies      *int                 `group:"System" placeholder:"2" help:"How many hosts hold each shard, in every region."`
-	Freshet     string               `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	NoTLS       bool                 `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
-	RedisServer string               `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	System          *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
+	Policy          *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
+	TopKEvery       *scenario.Span       `group:"System" name:"top-k-every" placeholder:"10m" help:"Model time between the rounds of top-k."`
+	TopKShare       *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
+	Coding          *string              `group:"System" placeholder:"delta" help:"delta or raw."`
+	Precision       *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
+	NoBound         *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
+	Regions         *int                 `group:"System" placeholder:"4" help:"How many regions there are."`
+	Shards          *int                 `group:"System" placeholder:"2" help:"How many shards each region has."`
+	Copies          *int                 `group:"System" placeholder:"3" help:"How many hosts serve each shard in every region, its two relays included."`
+	DedicatedRelays *bool                `group:"System" help:"Have relays that do not serve, and two hosts for each shard. A program that knows no others gets them anyway."`
+	Freshet         string               `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	NoTLS           bool                 `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
+	RedisServer     string               `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
 	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`
 	BudgetScale *float64       `group:"Network" placeholder:"1" help:"Multiplies every budget."`
@@ -105,6 +106,7 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.NoBound, c.NoBound)
 	assign(&s.Regions, c.Regions)
 	assign(&s.Shards, c.Shards)
+	assign(&s.DedicatedRelays, c.DedicatedRelays)
 	assign(&s.Topology, c.Topology)
 	assign(&s.BudgetScale, c.BudgetScale)
 	assign(&s.RoundTrip, c.RTT)

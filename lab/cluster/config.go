@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -81,6 +84,36 @@ type Config struct {
 	Egress  float64
 }
 
+// Unplaced returns a roster of a setting's nodes with addresses that lead nowhere, for commands that only read the file.
+func Unplaced(setting scenario.Setting) Roster {
+	var roster Roster
+	for _, node := range setting.Nodes() {
+		roster = append(roster, Member{Node: node, Address: node.Name + ":7400"})
+	}
+	return roster
+}
+
+// HasServingRelays reports whether a freshet program accepts a relay with a shard. It writes a file in the scratch folder.
+func HasServingRelays(ctx context.Context, program, scratch string) (bool, error) {
+	direct, err := scenario.Load("direct")
+	if err != nil {
+		return false, err
+	}
+	config := Config{Setting: direct.Setting, Roster: Unplaced(direct.Setting), Tables: []Table{{Name: "rows", Format: "fp16", Dimension: 128}}}
+	path := filepath.Join(scratch, "serving-relays.yaml")
+	if err := config.Write(path); err != nil {
+		return false, err
+	}
+	output, err := exec.CommandContext(ctx, program, "check", path).CombinedOutput()
+	if err == nil {
+		return true, nil
+	}
+	if strings.Contains(string(output), "shard") {
+		return false, nil
+	}
+	return false, fmt.Errorf("freshet check: %w: %sif the program is older than that command, add --dedicated-relays", err, output)
+}
+
 // Write replaces a file in one step, since nodes may be reading it.
 func (c Config) Write(path string) error {
 	text, err := yaml.Marshal(c.sections())
@@ -143,7 +176,11 @@ func rate(bitsPerSecond float64) string { return fmt.Sprintf("%dbps", int64(bits
 
 func (c Config) nodes(role scenario.Role, site string) (nodes []section) {
 	for _, member := range c.Roster.Of(role, site) {
-		nodes = append(nodes, section{"name": member.Name, "address": member.Address})
+		node := section{"name": member.Name, "address": member.Address}
+		if member.Serves() {
+			node["shard"] = member.shard()
+		}
+		nodes = append(nodes, node)
 	}
 	return nodes
 }

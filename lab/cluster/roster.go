@@ -16,6 +16,8 @@ type Member struct {
 	Address string
 }
 
+func (m Member) shard() string { return fmt.Sprintf("%d/%d", m.Shard, m.Shards) }
+
 // Roster lists a cluster's members.
 type Roster []Member
 
@@ -30,6 +32,9 @@ func ReadRoster(path string, setting scenario.Setting) (Roster, error) {
 	var roster Roster
 	for _, node := range setting.Nodes() {
 		i := slices.Index(words, node.Name)
+		if i < 0 && slices.Contains(words, node.Alias) {
+			return nil, fmt.Errorf("%s has %s, a relay without a shard: give every command --dedicated-relays", path, node.Alias)
+		}
 		if i < 0 || i+1 == len(words) {
 			return nil, fmt.Errorf("%s lacks a node: add a line like '%s 10.0.0.1:7400'", path, node.Name)
 		}
@@ -50,6 +55,11 @@ func (r Roster) Of(role scenario.Role, site string) Roster {
 	return slices.DeleteFunc(slices.Clone(r), func(m Member) bool { return m.Role != role || m.Site != site })
 }
 
+// Serving returns a region's members that answer lookups.
+func (r Roster) Serving(region string) Roster {
+	return slices.DeleteFunc(slices.Clone(r), func(m Member) bool { return !m.Serves() || m.Site != region })
+}
+
 // Addresses lists where the members listen.
 func (r Roster) Addresses() (addresses []string) {
 	for _, member := range r {
@@ -66,7 +76,7 @@ func (c Config) Command(program string, m Member, data, path string) []string {
 	}
 	return append(command,
 		"--region", m.Site,
-		"--shard", fmt.Sprintf("%d/%d", m.Shard, c.Setting.Shards),
+		"--shard", m.shard(),
 		"--relay", strings.Join(c.Roster.Of(scenario.Relay, m.Site).Addresses(), ","),
 		"--listen", m.Address)
 }
@@ -78,7 +88,7 @@ const crowd = 100
 // Environment returns the variables that a node is started with.
 func (c Config) Environment(node scenario.Node) []string {
 	variables := c.Certs.environment(node)
-	if node.Role == scenario.Host && c.Setting.Shards*c.Setting.Copies[node.Site] > crowd {
+	if node.Serves() && c.Setting.Shards*c.Setting.Copies[node.Site] > crowd {
 		variables = append(variables, "GOMAXPROCS=1")
 	}
 	return variables

@@ -3,12 +3,10 @@ package machine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/larkfeed/freshet/lab/cluster"
-	"github.com/larkfeed/freshet/lab/scenario"
 )
 
 // TLS holds the flags that say whether a run on separate machines has TLS.
@@ -22,11 +20,12 @@ type MakeCerts struct {
 	Scenario string        `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
 	Freshet  string        `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
 	Certs    cluster.Certs `required:"" placeholder:"FOLDER" help:"Where they go. Copy it to every machine."`
+	Layout
 }
 
 // Run writes a configuration with the scenario's names. No certificate has an address, so any will do.
 func (m *MakeCerts) Run(ctx context.Context) error {
-	s, err := scenario.Load(m.Scenario)
+	s, err := m.LoadScenario(m.Scenario)
 	if err != nil {
 		return err
 	}
@@ -34,10 +33,7 @@ func (m *MakeCerts) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws, s.Precision)}
-	for _, node := range s.Nodes() {
-		config.Roster = append(config.Roster, cluster.Member{Node: node, Address: fmt.Sprintf("%s:7400", node.Name)})
-	}
+	config := cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws, s.Precision), Roster: cluster.Unplaced(s.Setting)}
 	scratch, err := os.MkdirTemp("", "freshet-lab-")
 	if err != nil {
 		return err

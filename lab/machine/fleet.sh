@@ -5,7 +5,7 @@
 #   fleet.sh MACHINE SCENARIO START FOLDER ADDRESS...
 #
 # The addresses are those of machines 0 to 8. Machine 0 has the origin, 1 to 4 each a region's
-# relays, 5 to 8 each a region's hosts, and 9 the traffic. START is a Unix time, at least
+# relays, 5 to 8 each a region's plain hosts, and 9 the traffic. START is a Unix time, at least
 # two minutes ahead: the model must be loaded by then. Records go to FOLDER/records, for
 # freshet-lab merge. freshet and freshet-lab must be on the PATH.
 # For TLS, set CERTS to the full path of a copy of what 'freshet-lab certs' made.
@@ -13,17 +13,19 @@ set -eu
 machine=$1 scenario=$2 start=$3 folder=$4
 addresses=("${@:5}") regions=(europe asia america oceania)
 case $scenario in
-fleet) shards=24 copies=21 length=180 ;;
-fleet-few) shards=4 copies=2 length=180 ;;
-fleet-restart) shards=24 copies=21 length=240 ;;
+fleet) shards=24 plain=19 length=180 ;;
+fleet-few) shards=4 plain=0 length=180 ;;
+fleet-restart) shards=24 plain=19 length=240 ;;
 esac
 mkdir -p "$folder" && cd "$folder"
 
 for i in 1 2 3; do echo "origin-$i ${addresses[0]}:$((7400 + i))"; done >roster
 for r in 0 1 2 3; do
-	for i in 1 2; do echo "${regions[r]}-relay-$i ${addresses[1 + r]}:$((7400 + i))"; done
-	for ((i = 0; i < shards * copies; i++)); do
-		echo "${regions[r]}-host-$((i / copies))-$((i % copies + 1)) ${addresses[5 + r]}:$((7400 + i))"
+	for ((i = 0; i < shards * 2; i++)); do
+		echo "${regions[r]}-relay-$((i / 2))-$((i % 2 + 1)) ${addresses[1 + r]}:$((7400 + i))"
+	done
+	for ((i = 0; i < shards * plain; i++)); do
+		echo "${regions[r]}-host-$((i / plain))-$((i % plain + 1)) ${addresses[5 + r]}:$((7400 + i))"
 	done
 done >>roster
 
@@ -37,6 +39,7 @@ if ((machine == 9)); then
 	date -Iseconds -d "@$start" >start
 	exec freshet-lab drive "${plan[@]}"
 fi
+if ((machine >= 5 && plain == 0)); then exit; fi
 nodes
 at -15 && date -Iseconds -d "@$start" >start
 if [[ $scenario == fleet-restart && $machine == 5 ]]; then

@@ -113,13 +113,13 @@ func (n *Node) prepare() error {
 // sharing returns the named members. They must be all those of one machine, whose
 // bytes would otherwise count twice, and of one site.
 func sharing(roster cluster.Roster, names scenario.Patterns) (cluster.Roster, error) {
-	members := slices.DeleteFunc(slices.Clone(roster), func(m cluster.Member) bool { return !names.Match(m.Name) })
+	members := slices.DeleteFunc(slices.Clone(roster), func(m cluster.Member) bool { return !names.MatchNode(m.Node) })
 	if len(members) == 0 {
 		return nil, fmt.Errorf("no node is called %s: use a name from there", names)
 	}
 	first := members[0]
 	for _, m := range roster {
-		if here := ip(m).Equal(ip(first)); here != names.Match(m.Name) {
+		if here := ip(m).Equal(ip(first)); here != names.MatchNode(m.Node) {
 			return nil, fmt.Errorf("%s is on %s and %s on %s: name all of one machine's nodes, and no others", first.Name, ip(first), m.Name, ip(m))
 		} else if here && m.Site != first.Site {
 			return nil, fmt.Errorf("%s and %s share a machine: give each site its own", first.Name, m.Name)

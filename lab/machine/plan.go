@@ -24,11 +24,26 @@ type Plan struct {
 	StartFile string `required:"" placeholder:"FILE" help:"Will give the run's start as an RFC 3339 time, once the model is loaded."`
 	Out       string `required:"" placeholder:"FOLDER" help:"Where the records go."`
 	TLS
+	Layout
+}
+
+// Layout holds the flag that changes a scenario's nodes. All the commands of a run need the same.
+type Layout struct {
+	DedicatedRelays bool `help:"Have relays that do not serve, as a program from before relays had shards must."`
+}
+
+// LoadScenario reads a scenario, and gives it the layout.
+func (l Layout) LoadScenario(name string) (*scenario.Scenario, error) {
+	s, err := scenario.Load(name)
+	if err == nil && l.DedicatedRelays {
+		s.DedicatedRelays = true
+	}
+	return s, err
 }
 
 // Load reads the plan's files, and makes its folder.
 func (p Plan) Load() (s *scenario.Scenario, laws *workload.Workload, roster cluster.Roster, err error) {
-	if s, err = scenario.Load(p.Scenario); err != nil {
+	if s, err = p.LoadScenario(p.Scenario); err != nil {
 		return nil, nil, nil, err
 	}
 	if _, err = s.Timeline(); err != nil {

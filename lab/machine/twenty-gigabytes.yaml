@@ -5,6 +5,7 @@ speed: 1
 rtt: 80ms
 # With so many origin nodes and relays, each should need about 8 GB of memory and of disk.
 origins: 32
+dedicated_relays: true
 relays: 8
 measure: 78m
 concerned: europe-*

@@ -120,6 +120,9 @@ func (r *Report) Summary() string {
 	if s.System == scenario.Freshet {
 		system = fmt.Sprintf("Freshet (%s, %s, precision %s)", s.Policy, s.Coding, s.Precision)
 	}
+	if s.System == scenario.Freshet && s.DedicatedRelays {
+		system += " with dedicated relays"
+	}
 	model := s.Workload
 	if s.Format != "" {
 		model += " served as " + s.Format

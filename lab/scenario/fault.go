@@ -123,7 +123,20 @@ type Fault struct {
 func (f Fault) MayStrike(node Node) bool {
 	mayLead := node.Role == Origin && slices.Contains(f.Nodes, Leader)
 	mayImport := node.Role == Relay && node.Site == regionNames[0] && slices.Contains(f.Nodes, Importer)
-	return f.Nodes.Match(node.Name) || mayLead || mayImport
+	return f.Nodes.MatchNode(node) || mayLead || mayImport
+}
+
+// MayStopServing reports whether a relay that the fault strikes may fail lookups meanwhile. One that only
+// loses other sites may not, since the shard's other relay feeds it. Nor may one with a wrong clock or a slow disk.
+func (f Fault) MayStopServing(relay Node, s Setting) bool {
+	switch f.Do {
+	case Clock, SlowDisk:
+		return false
+	case Isolate, DropLarge:
+		peers := slices.Concat(f.From, f.To)
+		return len(peers) == 0 || slices.ContainsFunc(s.Nodes(), func(node Node) bool { return node.Site == relay.Site && peers.MatchNode(node) })
+	}
+	return true
 }
 
 func (f Fault) String() string {
@@ -165,6 +178,9 @@ func (f Fault) check(s Setting) error {
 	case slices.Contains(allNodeKinds, f.Do) && s.System == Freshet:
 		for _, node := range s.Nodes() {
 			names = append(names, node.Name)
+			if node.Alias != "" && !slices.Contains(names, node.Alias) {
+				names = append(names, node.Alias)
+			}
 		}
 	default:
 		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", allLinkKinds, allNodeKinds)

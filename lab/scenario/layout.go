@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"go.yaml.in/yaml/v3"
 
@@ -26,12 +28,35 @@ const (
 	Host   Role = "host"
 )
 
-// Node is one server. Names run origin-1, europe-relay-1, and europe-host-0-1 for
-// the first host of shard 0.
+// relaysOfShard is how many of a shard's hosts are relays, unless relays are dedicated.
+const relaysOfShard = 2
+
+// Node is one server. Names run origin-1, europe-relay-0-1 for the first relay of shard 0, and
+// europe-host-0-1 for its first plain host. A dedicated relay has no shard, and a name like europe-relay-1.
 type Node struct {
 	Name, Site string
 	Role       Role
-	Shard      int // of a host
+	// Shard is which of how many Shards it holds. Both are zero for an origin node and a dedicated relay.
+	Shard, Shards int
+	// Alias is a second name, which several nodes share: europe-relay-1 is the first relay of every shard.
+	// So that name takes one relay of every partition, whether or not relays are dedicated.
+	Alias string
+}
+
+// Serves reports whether the node answers lookups.
+func (n Node) Serves() bool { return n.Shards > 0 }
+
+// NewRelay returns a relay that serves. Each shard's relays and plain hosts are numbered from 1.
+func NewRelay(region string, shard, shards, number int) Node {
+	return Node{
+		Name: fmt.Sprintf("%s-relay-%d-%d", region, shard, number), Alias: fmt.Sprintf("%s-relay-%d", region, number),
+		Site: region, Role: Relay, Shard: shard, Shards: shards,
+	}
+}
+
+// NewHost returns a plain host.
+func NewHost(region string, shard, shards, number int) Node {
+	return Node{Name: fmt.Sprintf("%s-host-%d-%d", region, shard, number), Site: region, Role: Host, Shard: shard, Shards: shards}
 }
 
 // RegionNames lists the regions.
@@ -46,16 +71,71 @@ func (s Setting) Nodes() []Node {
 		nodes = append(nodes, Node{Name: fmt.Sprintf("origin-%d", i+1), Site: TrainingSite, Role: Origin})
 	}
 	for _, region := range s.RegionNames() {
-		for i := range s.Relays {
-			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-relay-%d", region, i+1), Site: region, Role: Relay})
-		}
+		nodes = append(nodes, s.relays(region)...)
 		for shard := range s.Shards {
-			for i := range cmp.Or(s.Copies[region], 2) {
-				nodes = append(nodes, Node{Name: fmt.Sprintf("%s-host-%d-%d", region, shard, i+1), Site: region, Role: Host, Shard: shard})
+			for i := range s.PlainHosts(region) {
+				nodes = append(nodes, NewHost(region, shard, s.Shards, i+1))
 			}
 		}
 	}
 	return nodes
+}
+
+func (s Setting) relays(region string) []Node {
+	var relays []Node
+	if s.DedicatedRelays {
+		for i := range s.Relays {
+			relays = append(relays, Node{Name: fmt.Sprintf("%s-relay-%d", region, i+1), Site: region, Role: Relay})
+		}
+		return relays
+	}
+	for shard := range s.Shards {
+		for i := range relaysOfShard {
+			relays = append(relays, NewRelay(region, shard, s.Shards, i+1))
+		}
+	}
+	return relays
+}
+
+// PlainHosts returns how many of each shard's hosts in a region are not relays.
+func (s Setting) PlainHosts(region string) int {
+	copies := s.Copies[region]
+	switch {
+	case s.DedicatedRelays:
+		return cmp.Or(copies, max(2, s.hostsNamed[region]))
+	case copies == 0:
+		return max(1, s.hostsNamed[region])
+	}
+	return copies - relaysOfShard
+}
+
+var hostName = regexp.MustCompile(`^(\w+)-host-\d+-(\d+)$`)
+
+// countHostsNamed returns how many plain hosts each region's shards need, for all that some faults name to exist.
+func countHostsNamed(faults []Fault) map[string]int {
+	counts := map[string]int{}
+	for _, fault := range faults {
+		for _, pattern := range fault.Nodes {
+			if parts := hostName.FindStringSubmatch(pattern); parts != nil {
+				number, _ := strconv.Atoi(parts[2])
+				counts[parts[1]] = max(counts[parts[1]], number)
+			}
+		}
+	}
+	return counts
+}
+
+// checkCopies insists on a plain host in a run with faults, since in production most hosts are plain.
+func (s Setting) checkCopies(faulty bool) error {
+	for _, region := range s.RegionNames() {
+		switch plain := s.PlainHosts(region); {
+		case plain < 0:
+			return fmt.Errorf("copies counts a shard's %d relays too: give %s at least that many, or have dedicated relays", relaysOfShard, region)
+		case plain == 0 && faulty:
+			return fmt.Errorf("a run with faults needs a plain host in each shard, and copies counts the shard's %d relays too: give %s at least %d", relaysOfShard, region, relaysOfShard+1)
+		}
+	}
+	return nil
 }
 
 // Links lists both directions of every link.
@@ -128,4 +208,9 @@ func (p Patterns) Match(name string) bool {
 		matched, _ := path.Match(pattern, name) // a malformed pattern matches nothing, which Fault.check refuses
 		return matched
 	})
+}
+
+// MatchNode reports whether any of the patterns matches a node's name or its alias.
+func (p Patterns) MatchNode(node Node) bool {
+	return p.Match(node.Name) || node.Alias != "" && p.Match(node.Alias)
 }

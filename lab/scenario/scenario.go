@@ -5,6 +5,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ type Scenario struct {
 	Faults  []Fault
 	// Chaos, if set, is the mean time between further faults, drawn from the seed.
 	Chaos Span
-	// Concerned matches the hosts that the faults may take out of service.
+	// Concerned matches the hosts that the faults may take out of service. A relay that serves
+	// need not be among them to be down while a fault is on the relay itself.
 	Concerned Patterns
 	// Settle, if set, is how long after the first fault's beginning the figures named settled_ start.
 	Settle Span
@@ -64,6 +66,10 @@ func Load(name string) (*Scenario, error) {
 	if err := decoder.Decode(s); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
+	// Only dedicated relays can be counted, so a file that counts them asks for them.
+	s.DedicatedRelays = s.DedicatedRelays || s.Relays != 0
+	s.Relays = cmp.Or(s.Relays, 2)
+	s.hostsNamed = countHostsNamed(s.Faults)
 	return s, nil
 }
 
@@ -93,6 +99,9 @@ func (s *Scenario) KeepOnly(name string) error {
 // Call it once flags have had their say in the setting.
 func (s *Scenario) Timeline() ([]Fault, error) {
 	if err := s.Setting.check(); err != nil {
+		return nil, err
+	}
+	if err := s.checkCopies(len(s.Faults) > 0 || s.Chaos.Length > 0); err != nil && s.System == Freshet {
 		return nil, err
 	}
 	var faults []Fault

@@ -28,6 +28,7 @@ func TestShippedScenariosAreSound(t *testing.T) {
 	for _, name := range Names() {
 		timeline(t, name, func(*Setting) {})
 		timeline(t, name, func(s *Setting) { s.Topology = Mesh })
+		timeline(t, name, func(s *Setting) { s.DedicatedRelays = true })
 	}
 }
 
@@ -73,6 +74,12 @@ func TestScenariosThatWouldTestNothingAreRefused(t *testing.T) {
 		"faults: [{at: 1m, do: loss, links: '*', for: 1s real}]":         "chance",
 		"expect: [{figure: late_share}]":                                 "cannot fail",
 		"expect: [{figure: late_share, at_most: 0, precisions: [fine]}]": "is unknown",
+		"{copies: {asia: 2}, faults: [{do: kill, nodes: leader}]}":       "needs a plain host",
+		"{copies: {asia: 2}, chaos: 1s real}":                            "needs a plain host",
+		"copies: {asia: 1}":                                              "relays too",
+		"faults: [{do: stutter, nodes: leader, for: 1m, scale: 1}]":      "part of each second",
+		"faults: [{do: drop-large, nodes: leader, for: 1m}]":             "from, to or both",
+		"faults: [{do: pause, nodes: leader, for: 1m, sick: true}]":      "a name",
 		"precision: -1": "not a precision",
 		"expcet: []":    "not found",
 	} {
@@ -95,5 +102,50 @@ func TestUnmeasuredFigureMeetsNoExpectation(t *testing.T) {
 	expectation := Expectation{Figure: "ready_after_s", AtMost: &limit}
 	if expectation.Met(nil) || expectation.Met(map[string]float64{"ready_after_s": 6}) || !expectation.Met(map[string]float64{"ready_after_s": 5}) {
 		t.Error("want only a figure of 5 or less to meet it")
+	}
+}
+
+func TestOneNameTakesOneRelayOfEveryPartitionInEitherLayout(t *testing.T) {
+	for dedicated, want := range map[bool][]string{false: {"europe-relay-0-1", "europe-relay-1-1"}, true: {"europe-relay-1"}} {
+		var got []string
+		for _, node := range (Setting{Regions: 2, Shards: 2, Relays: 2, DedicatedRelays: dedicated}).Nodes() {
+			if (Patterns{"europe-relay-1"}).MatchNode(node) {
+				got = append(got, node.Name)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestFleetsCountRelaysAmongTheirHosts(t *testing.T) {
+	for name, want := range map[string]int{"direct": 6, "fleet-few": 8, "fleet": 504, "fleet-restart": 504} {
+		s, err := Load(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		serving := slices.DeleteFunc(s.Nodes(), func(node Node) bool { return node.Site != "europe" || !node.Serves() })
+		if len(serving) != want {
+			t.Errorf("%s has %d hosts in Europe, want %d", name, len(serving), want)
+		}
+	}
+}
+
+func TestEachSicknessOutlastsTheBoundAndRunsAlone(t *testing.T) {
+	for _, name := range []string{"sick-origin", "sick-relay"} {
+		for _, fault := range timeline(t, name, func(*Setting) {}) {
+			s, err := Load(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := s.KeepOnly(fault.Name); err != nil {
+				t.Fatal(err)
+			}
+			alone, err := s.Timeline()
+			if err != nil || len(alone) != 1 || alone[0].Do != fault.Do || alone[0].For.Length <= Bound {
+				t.Errorf("%s --only %s has the faults %v: %v", name, fault.Name, alone, err)
+			}
+		}
 	}
 }

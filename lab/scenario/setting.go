@@ -46,10 +46,14 @@ type Setting struct {
 
 	Origins int `json:"origins"`
 	Regions int `json:"regions"`
-	Relays  int `json:"relays"` // in each region
 	Shards  int `json:"shards"`
-	// Copies says how many hosts hold each shard, for the regions where that is not two.
+	// DedicatedRelays gives each region a number of Relays that do not serve. Otherwise two of each shard's hosts are its relays.
+	DedicatedRelays bool `json:"dedicated_relays" yaml:"dedicated_relays"`
+	Relays          int  `json:"relays"`
+	// Copies says how many hosts serve each shard, relays included, for the regions that do not have the default.
 	Copies map[string]int `json:"copies,omitempty"`
+
+	hostsNamed map[string]int // by the scenario's faults, in each region's shards
 }
 
 // The systems that the lab can measure, and the ways in which it can link sites.
@@ -73,7 +77,7 @@ var defaults = Setting{
 	WarmUp: Span{Length: 30 * time.Minute}, Measure: Span{Length: 30 * time.Minute},
 	System: Freshet, Policy: "priority", Coding: "delta",
 	Topology: Direct, BudgetScale: 1, Shaper: 2,
-	Origins: 3, Regions: 4, Relays: 2, Shards: 2,
+	Origins: 3, Regions: 4, Shards: 2,
 }
 
 // Budget returns each link's budget in bits a real second: 2.5% of the model a minute.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/scenario"
@@ -11,7 +13,7 @@ import (
 )
 
 // measureFailover times a ranker's lookups, with the client's defaults, from
-// just before one of its two hosts fails until that host serves again.
+// just before one of its hosts fails until that host serves again.
 func (b *bench) measureFailover(ctx context.Context) error {
 	// The other host leaves the relays' cores, which are busy just when it is needed.
 	other := b.cluster.Nodes[len(b.cluster.Nodes)-1]
@@ -28,7 +30,7 @@ func (b *bench) measureFailover(ctx context.Context) error {
 	}
 	for range b.Rounds {
 		for _, fault := range faults {
-			reader, err := b.dialBothHosts(ctx)
+			reader, err := b.dialHosts(ctx)
 			if err != nil {
 				return err
 			}
@@ -47,8 +49,8 @@ func (b *bench) measureFailover(ctx context.Context) error {
 	return nil
 }
 
-// dialBothHosts returns a reader that has been seen to use both hosts, so that the fault will strike it.
-func (b *bench) dialBothHosts(ctx context.Context) (reader traffic.FreshetReader, err error) {
+// dialHosts returns a reader that has been seen to use the host under test and another, so that the fault will strike it.
+func (b *bench) dialHosts(ctx context.Context) (reader traffic.FreshetReader, err error) {
 	if reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site), b.cluster.As.Reader); err != nil {
 		return reader, err
 	}
@@ -58,8 +60,9 @@ func (b *bench) dialBothHosts(ctx context.Context) (reader traffic.FreshetReader
 		if err != nil {
 			return err
 		}
-		if answered[answers[0].Host] = true; len(answered) < 2 {
-			return fmt.Errorf("only %s answers", answers[0].Host)
+		answered[answers[0].Host] = true
+		if !answered[b.node.Name] || len(answered) < 2 {
+			return fmt.Errorf("only %v answer", slices.Sorted(maps.Keys(answered)))
 		}
 		return nil
 	})

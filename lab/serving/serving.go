@@ -28,21 +28,22 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts       []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding" help:"What to measure."`
-	Size        scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory."`
-	Rounds      int           `default:"3" help:"How often each measurement is made."`
-	Length      time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
-	Lookups     float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
-	Flooders    int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
-	Writes      int           `default:"50000" help:"Rows published a second, while rows are applied."`
-	Freshet     string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	Rivals      []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
-	NoTLS       bool          `name:"no-tls" help:"Do without TLS, as Redis does here."`
-	RedisServer string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
-	Cores       int           `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
-	HostCores   int           `default:"2" help:"How many of them the host has."`
-	FirstCore   int           `default:"0" help:"The first of them, or -1 to confine nothing."`
-	Out         string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
+	Parts           []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding" help:"What to measure."`
+	Size            scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory."`
+	Rounds          int           `default:"3" help:"How often each measurement is made."`
+	Length          time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
+	Lookups         float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
+	Flooders        int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
+	Writes          int           `default:"50000" help:"Rows published a second, while rows are applied."`
+	Freshet         string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	Rivals          []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
+	DedicatedRelays bool          `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
+	NoTLS           bool          `name:"no-tls" help:"Do without TLS, as Redis does here."`
+	RedisServer     string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	Cores           int           `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
+	HostCores       int           `default:"2" help:"How many of them the host has."`
+	FirstCore       int           `default:"0" help:"The first of them, or -1 to confine nothing."`
+	Out             string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
 }
 
 const (
@@ -64,7 +65,7 @@ type bench struct {
 
 	cluster   *cluster.Cluster
 	publisher traffic.FreshetPublisher
-	// node is the host under test, and host a client of it. Its shard has one more copy.
+	// node is the host under test, and host a client of it. Its shard has one more plain host.
 	node *cluster.Node
 	host traffic.FreshetHost
 	// cursor is the row that is written next.
@@ -113,12 +114,14 @@ func (b *bench) start(ctx context.Context) error {
 		return err
 	}
 	direct.Regions, direct.Shards, direct.Speed = 1, 1, 1
-	direct.Copies = map[string]int{direct.RegionNames()[0]: 2 + max(len(b.Rivals), fedHosts)}
 	program := b.Freshet
 	if program == "" {
 		if program, err = binary.Build(ctx, binary.Freshet, b.scratch, false); err != nil {
 			return err
 		}
+	}
+	if err := b.fitLayout(ctx, &direct.Setting, program); err != nil {
+		return err
 	}
 	if b.cores, err = divideCores(b.FirstCore, b.Cores, b.HostCores); err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
@@ -131,6 +134,27 @@ func (b *bench) start(ctx context.Context) error {
 		})
 		return err
 	})
+}
+
+// fitLayout gives the shard relays that every program knows, and its plain hosts: the one under test, the spares and one more.
+func (b *bench) fitLayout(ctx context.Context, setting *scenario.Setting, program string) error {
+	setting.DedicatedRelays = b.DedicatedRelays
+	for _, each := range append([]string{program}, b.Rivals...) {
+		if setting.DedicatedRelays {
+			break
+		}
+		serving, err := cluster.HasServingRelays(ctx, each, b.scratch)
+		if err != nil {
+			return err
+		}
+		setting.DedicatedRelays = !serving
+	}
+	copies := 2 + max(len(b.Rivals), fedHosts)
+	if !setting.DedicatedRelays {
+		copies += setting.Relays
+	}
+	setting.Copies = map[string]int{setting.RegionNames()[0]: copies}
+	return nil
 }
 
 // load publishes the model, and returns once the host has it and is at rest.

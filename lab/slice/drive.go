@@ -142,7 +142,7 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 }
 
 func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) error {
-	for _, member := range d.roster.Of(scenario.Host, region) {
+	for _, member := range d.roster.Serving(region) {
 		host, err := traffic.DialHost(ctx, member.Address, d.as.Reader)
 		if err != nil {
 			return err

@@ -23,11 +23,12 @@ type Merge struct {
 	Scenario   string        `arg:"" help:"The scenario that was run."`
 	Folder     string        `arg:"" type:"existingdir" help:"Holds what all nodes and slices wrote, at any depth. The report goes there too."`
 	ClockError time.Duration `default:"50ms" help:"The most that any machine's clock was off. It widens the doubt about the budget."`
+	machine.Layout
 }
 
 // Run prints the report as JSON, and as a table on standard error. It fails if the run did.
 func (m *Merge) Run() error {
-	s, err := scenario.Load(m.Scenario)
+	s, err := m.LoadScenario(m.Scenario)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func Review(s *scenario.Scenario, records Records, options Options) (*report.Rep
 	st.calls.calls = records.Calls
 	for _, fault := range s.Faults {
 		began := s.WarmUp.Model(s.Setting) + fault.At.Model(s.Setting)
-		st.events = append(st.events, &event{kind: fault.Do, what: fault.String(), began: began, ended: began + fault.For.Model(s.Setting)})
+		st.events = append(st.events, &event{fault: fault, what: fault.String(), began: began, ended: began + fault.For.Model(s.Setting)})
 	}
 	st.note("faults, delay and loss were the operator's to make, and clocks were taken to be off by at most %v", records.ClockError)
 	lives := map[string][]*machine.Life{}
@@ -93,7 +93,7 @@ func (s *stage) checkLives(lives map[string][]*machine.Life) {
 		}
 	}
 	for i, e := range s.events {
-		if e.kind.Kills() && !made[i] {
+		if e.fault.Do.Kills() && !made[i] {
 			violate(tally.Traffic, e.began, "no record shows the fault %s", e.what)
 		}
 	}
@@ -131,7 +131,7 @@ func (s *stage) sumLinks(lives map[string][]*machine.Life, clockError time.Durat
 	}
 }
 
-// sumUsage makes a snapshot for each real second. A server's CPU time carries over its lives.
+// sumUsage makes a snapshot for each real second. A server's CPU time and writes carry over its lives.
 func (s *stage) sumUsage(lives map[string][]*machine.Life) {
 	nodes := s.Nodes()
 	for at := time.Duration(0); at <= s.Real(s.Length()); at += time.Second {
@@ -140,7 +140,8 @@ func (s *stage) sumUsage(lives map[string][]*machine.Life) {
 			var usage process.Usage
 			for _, life := range lives[node.Name] {
 				if i := sort.Search(len(life.Usage), func(i int) bool { return life.Usage[i].At > at }); i > 0 {
-					usage = process.Usage{CPU: usage.CPU + life.Usage[i-1].CPU, Resident: life.Usage[i-1].Resident}
+					last := life.Usage[i-1]
+					usage = process.Usage{CPU: usage.CPU + last.CPU, Resident: last.Resident, Written: usage.Written + last.Written}
 				}
 			}
 			latest.usage[node.Role] = append(latest.usage[node.Role], usage)

@@ -111,11 +111,11 @@ func (a *attack) absent(node *cluster.Node, bringBack func() error) network.Undo
 func (a *attack) others(node *cluster.Node) []*network.Machine {
 	var machines []*network.Machine
 	// Or the operator might ask an origin node that is cut from its peers, and take its narrow view for the cluster's.
-	if len(a.From) == 0 || slices.ContainsFunc(a.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Origin && a.From.Match(n.Name) }) {
+	if len(a.From) == 0 || slices.ContainsFunc(a.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Origin && a.From.MatchNode(n.Node) }) {
 		machines = append(machines, a.cluster.Operator)
 	}
 	for _, other := range a.cluster.Nodes {
-		if other != node && (len(a.From) == 0 || a.From.Match(other.Name)) {
+		if other != node && (len(a.From) == 0 || a.From.MatchNode(other.Node)) {
 			machines = append(machines, other.Machine)
 		}
 	}
@@ -128,7 +128,7 @@ func (a *attack) others(node *cluster.Node) []*network.Machine {
 func (a *attack) machines(patterns scenario.Patterns) []*network.Machine {
 	var machines []*network.Machine
 	for _, node := range a.cluster.Nodes {
-		if patterns.Match(node.Name) {
+		if patterns.MatchNode(node.Node) {
 			machines = append(machines, node.Machine)
 		}
 	}

@@ -96,7 +96,7 @@ func (r *review) copies(role scenario.Role) float64 {
 		return servers
 	case role == scenario.Origin:
 		return originCopies * servers / float64(r.Origins)
-	case role == scenario.Relay:
+	case role == scenario.Relay && r.DedicatedRelays:
 		return relayCopies * servers / float64(r.Relays)
 	}
 	return servers / float64(r.Shards)
@@ -117,12 +117,15 @@ func (r *review) reviewUsage() {
 		relays = max(relays, s.total(scenario.Relay).Resident)
 		origin = max(origin, s.largest(scenario.Origin))
 	}
-	if hosts == 0 {
+	if hosts+relays == 0 {
 		return // there is no /proc
 	}
 	modelBytes := r.laws.ServedBytes(int64(r.Size))
 	r.set("host_memory_ratio", float64(hosts)/(r.copies(scenario.Host)*modelBytes))
 	r.set("relay_memory_ratio", float64(relays)/(r.copies(scenario.Relay)*modelBytes))
+	if r.count(scenario.Host) == 0 { // the relays are the only hosts
+		r.set("host_memory_ratio", r.figures["relay_memory_ratio"])
+	}
 	r.set("origin_memory_ratio", float64(origin)/modelBytes)
 
 	first, last := snapshots[0], snapshots[len(snapshots)-1]

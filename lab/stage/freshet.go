@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -58,6 +59,43 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	return s.connectReaders(ctx)
 }
 
+// fitLayout gives dedicated relays to a program that has no others, so that one lab can compare old with new.
+func (s *stage) fitLayout(ctx context.Context) error {
+	if s.System != scenario.Freshet || s.options.Freshet == "" || s.DedicatedRelays {
+		return nil
+	}
+	serving, err := cluster.HasServingRelays(ctx, s.options.Freshet, s.scratch)
+	if err == nil && !serving {
+		s.note("the relays were dedicated, since this program's cannot serve")
+		s.DedicatedRelays = true
+	}
+	return err
+}
+
+// saveDisks stops and starts the plain hosts whose files a fault will damage, or bring back later.
+// A plain host saves its rows only when it is stopped, so the fault would otherwise find none.
+func (s *stage) saveDisks(ctx context.Context) error {
+	if s.cluster == nil {
+		return nil
+	}
+	needsRows := func(node *cluster.Node) bool {
+		return node.Role == scenario.Host && slices.ContainsFunc(s.timeline, func(f scenario.Fault) bool {
+			return f.Do.Destroys() && f.Do != scenario.EmptyDisk && f.MayStrike(node.Node)
+		})
+	}
+	if !slices.ContainsFunc(s.cluster.Nodes, needsRows) {
+		return nil
+	}
+	for _, node := range s.cluster.Nodes {
+		if needsRows(node) {
+			if err := errors.Join(node.Stop(), node.Start()); err != nil {
+				return err
+			}
+		}
+	}
+	return s.traffic.AwaitHosts(ctx)
+}
+
 // program returns the freshet binary.
 func (s *stage) program(ctx context.Context) (string, error) {
 	jumps := func(f scenario.Fault) bool { return f.Do == scenario.Clock }
@@ -74,7 +112,7 @@ func (s *stage) program(ctx context.Context) (string, error) {
 
 func (s *stage) connectReaders(ctx context.Context) error {
 	for _, node := range s.cluster.Nodes {
-		if node.Role != scenario.Host {
+		if !node.Serves() {
 			continue
 		}
 		from := cluster.From(s.clients[node.Site])

@@ -15,6 +15,9 @@ import (
 // calmBefore is how much model time before the first fault shows what is usual.
 const calmBefore = 10 * time.Minute
 
+// probeSlack is the real time by which the probe that meets a fault may be sent before it, or after it.
+const probeSlack = 3 * time.Second
+
 // reviewFaults measures what the faults cost, from the beginning of the first to
 // the recovery from the last.
 func (r *review) reviewFaults() {
@@ -59,7 +62,7 @@ func (r *review) reviewFaults() {
 // splitRegions tells the regions with a host that the faults concern from the others.
 func (r *review) splitRegions() (concerned, others []string) {
 	for _, region := range r.RegionNames() {
-		if slices.ContainsFunc(r.Nodes(), func(n scenario.Node) bool { return n.Site == region && r.Concerned.Match(n.Name) }) {
+		if slices.ContainsFunc(r.Nodes(), func(n scenario.Node) bool { return n.Site == region && r.Concerned.MatchNode(n) }) {
 			concerned = append(concerned, region)
 		} else {
 			others = append(others, region)
@@ -72,9 +75,12 @@ func (r *review) reviewOutages(began time.Duration) {
 	var dropouts, bystanders, early int
 	for name, host := range r.result.Readiness {
 		dropouts = max(dropouts, len(host.Outages))
-		if len(host.Outages) > 0 && !r.Concerned.Match(name) {
-			if bystanders++; bystanders <= 3 {
-				first := host.Outages[0]
+		node := r.node(name)
+		unexcused := slices.IndexFunc(host.Outages, func(outage tally.Outage) bool { return !r.excused(node, outage) })
+		if unexcused >= 0 {
+			bystanders++
+			if bystanders <= 3 {
+				first := host.Outages[unexcused]
 				r.note("%s, a bystander, failed a probe at %v: %s", name, first.From.Round(time.Second), first.Reason)
 			}
 		}
@@ -85,6 +91,31 @@ func (r *review) reviewOutages(began time.Duration) {
 	r.set("dropouts", float64(dropouts))
 	r.set("bystanders_not_ready", float64(bystanders))
 	r.set("not_ready_before_faults", float64(early))
+}
+
+// node finds a node by its name. A peer's servers have nothing but that.
+func (r *review) node(name string) scenario.Node {
+	nodes := r.Nodes()
+	if i := slices.IndexFunc(nodes, func(node scenario.Node) bool { return node.Name == name }); i >= 0 {
+		return nodes[i]
+	}
+	return scenario.Node{Name: name}
+}
+
+// excused reports whether the scenario allows an outage: the host is concerned, or it is a relay
+// and the outage began while a fault was on that very relay.
+func (r *review) excused(node scenario.Node, outage tally.Outage) bool {
+	if r.Concerned.MatchNode(node) {
+		return true
+	}
+	slack := r.Model(probeSlack)
+	if r.cluster == nil {
+		slack = r.Model(faultTolerance)
+	}
+	return node.Role == scenario.Relay && slices.ContainsFunc(r.events, func(e *event) bool {
+		meanwhile := e.began-slack <= outage.From && outage.From <= e.ended+slack
+		return meanwhile && e.strikes(node) && e.fault.MayStopServing(node, r.Setting)
+	})
 }
 
 // reviewRise finds how far a minute's mean staleness rose above what was usual, and for

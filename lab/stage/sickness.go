@@ -61,7 +61,7 @@ func (r *review) reviewSickness() {
 	r.set("false_sickness", float64(len(r.falselySick())))
 	var all []report.Figures
 	for i, e := range r.events {
-		if !e.sick {
+		if !e.fault.Sick {
 			continue
 		}
 		until := r.to
@@ -70,7 +70,7 @@ func (r *review) reviewSickness() {
 		}
 		figures := r.sicknessFigures(e, until)
 		for name, value := range figures {
-			r.set(strings.ReplaceAll(e.name, "-", "_")+"_"+name, value)
+			r.set(strings.ReplaceAll(e.fault.Name, "-", "_")+"_"+name, value)
 		}
 		all = append(all, figures)
 	}
@@ -212,10 +212,11 @@ func (r *review) falselySick() []string {
 // wasStruck reports whether a fault was on a node at some model time, or had lately been.
 func (r *review) wasStruck(name string, at time.Duration) bool {
 	return slices.ContainsFunc(r.events, func(e *event) bool {
-		return e.strikes(name) && e.began <= at && at <= e.ended+max(lingering, r.Model(lingeringReal))
+		return e.strikes(r.node(name)) && e.began <= at && at <= e.ended+max(lingering, r.Model(lingeringReal))
 	})
 }
 
-func (e *event) strikes(name string) bool {
-	return slices.ContainsFunc(e.nodes, func(node *cluster.Node) bool { return node.Name == name })
+// strikes reports whether the fault was on a node. Of a run on separate machines only the scenario tells.
+func (e *event) strikes(node scenario.Node) bool {
+	return e.fault.Nodes.MatchNode(node) || slices.ContainsFunc(e.nodes, func(struck *cluster.Node) bool { return struck.Name == node.Name })
 }

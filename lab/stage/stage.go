@@ -108,6 +108,12 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 }
 
 func (s *stage) prepare(ctx context.Context) (err error) {
+	if err := s.makeFolders(); err != nil {
+		return err
+	}
+	if err := s.fitLayout(ctx); err != nil {
+		return err
+	}
 	if s.timeline, err = s.Timeline(); err != nil {
 		return err
 	}
@@ -115,9 +121,6 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 		s.say("warning: %g cores may not keep up, and the run would then fail: try --size %.0fMB, or a lower --speed", cores, cores*bytesPerCore/s.Speed/1e6)
 	}
 	if err := s.loadWorkload(); err != nil {
-		return err
-	}
-	if err := s.makeFolders(); err != nil {
 		return err
 	}
 	if err := s.buildNetwork(); err != nil {
@@ -174,7 +177,7 @@ func (s *stage) load(ctx context.Context) error {
 		return fmt.Errorf("the hosts did not all get the model (see %s): %w", s.logs(), err)
 	}
 	s.say("every host holds the model, after %v", time.Since(began).Round(time.Second))
-	return nil
+	return s.saveDisks(ctx)
 }
 
 // perform starts the clock. The links are watched until the last check is over.

@@ -21,10 +21,8 @@ import (
 
 // event is a fault as it happened, in model time.
 type event struct {
-	kind         scenario.Kind
+	fault        scenario.Fault
 	what         string
-	name         string // of the fault, if it has one
-	sick         bool   // status must name its node
 	nodes        []*cluster.Node
 	began, ended time.Duration // ended is zero while it lasts
 }
@@ -123,7 +121,7 @@ func (d *director) choose(ctx context.Context, patterns scenario.Patterns) ([]*c
 	if slices.Contains(patterns, scenario.Importer) {
 		patterns = slices.Concat(patterns, scenario.Patterns{d.cluster.Importer(ctx, d.RegionNames()[0]).Name})
 	}
-	return slices.DeleteFunc(slices.Clone(d.cluster.Nodes), func(node *cluster.Node) bool { return !patterns.Match(node.Name) }), nil
+	return slices.DeleteFunc(slices.Clone(d.cluster.Nodes), func(node *cluster.Node) bool { return !patterns.MatchNode(node.Node) }), nil
 }
 
 // takeTurn waits until no other fault has its turn on a node or link.
@@ -175,7 +173,7 @@ func sustain[Victim any](ctx context.Context, length time.Duration, victims []Vi
 
 // begin records that a fault has begun, and returns what records its end.
 func (s *stage) begin(fault scenario.Fault, nodes []*cluster.Node) (end func()) {
-	e := &event{kind: fault.Do, what: fault.String(), name: fault.Name, sick: fault.Sick, nodes: nodes, began: s.now()}
+	e := &event{fault: fault, what: fault.String(), nodes: nodes, began: s.now()}
 	if slices.Contains(fault.Nodes, scenario.Leader) || slices.Contains(fault.Nodes, scenario.Importer) {
 		e.what += " (" + nodes[0].Name + ")"
 	}
@@ -216,7 +214,7 @@ func (s *stage) newFolder(node scenario.Node, path string) (*folder.Folder, erro
 func (s *stage) nodeDied(node *cluster.Node, cause error) {
 	s.mutex.Lock()
 	full := slices.ContainsFunc(s.events, func(e *event) bool {
-		return e.kind == scenario.FullDisk && slices.Contains(e.nodes, node) && (e.ended == 0 || s.Real(s.now()-e.ended) < time.Second)
+		return e.fault.Do == scenario.FullDisk && slices.Contains(e.nodes, node) && (e.ended == 0 || s.Real(s.now()-e.ended) < time.Second)
 	})
 	s.mutex.Unlock()
 	if exit, exited := errors.AsType[*exec.ExitError](cause); full && exited && exit.ExitCode() == 1 {

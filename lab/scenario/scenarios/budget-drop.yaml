@@ -11,3 +11,4 @@ faults:
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: settled_worst_minute_s, at_most: 0.5, precisions: [auto], speed: 1}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -20,3 +20,4 @@ faults:
 expect:
   - {figure: budget_peak, at_most: 1}
   - {figure: ready_after_s, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

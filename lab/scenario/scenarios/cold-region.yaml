@@ -13,6 +13,7 @@ expect:
   - {figure: others_rise_s, at_most: 0.15, topology: mesh}
   - {figure: ready_after_s, at_least: 0}
   - {figure: estimates_shown, at_least: 1}
+  - {figure: false_sickness, at_most: 0, if_measured: true}
 targets:
   - {figure: ready_after_s, at_most: 3600, topology: direct}
   - {figure: ready_after_s, at_most: 900, topology: mesh}

@@ -8,3 +8,4 @@ faults:
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: ready_after_s, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

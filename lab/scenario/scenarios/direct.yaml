@@ -1,4 +1,6 @@
 about: The headline. Each region is fed through its one link from the training site, and nothing fails.
+expect:
+  - {figure: false_sickness, at_most: 0, if_measured: true}
 targets:
   - {figure: mean_staleness_s, at_most: 40}
   - {figure: worst_staleness_s, at_most: 600}

@@ -5,3 +5,6 @@ budget_scale: 8
 warm_up: 1m
 measure: 5m
 shards: 4
+copies: {europe: 2, asia: 2, america: 2, oceania: 2}
+expect:
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -1,6 +1,6 @@
 about: >-
-  Each region has 504 hosts, and all of Europe's are killed at once and start on empty disks. Its link must
-  carry no more than the others. The links have room to spare here, so that more would show.
+  Each region has 504 hosts, and all of Europe's but its 48 relays are killed at once and start on empty disks.
+  Its link must carry no more than the others. The links have room to spare here, so that more would show.
 size: 64MB
 speed: 2
 budget_scale: 8
@@ -15,5 +15,6 @@ expect:
   - {figure: extra_bytes_share, at_most: 0.1}
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: ready_after_s, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}
 targets:
   - {figure: others_rise, at_most: 0.1, precisions: [exact, fixed]}

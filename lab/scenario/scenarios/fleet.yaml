@@ -8,3 +8,5 @@ warm_up: 1m
 measure: 5m
 shards: 24
 copies: {europe: 21, asia: 21, america: 21, oceania: 21}
+expect:
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -7,3 +7,4 @@ faults:
 expect:
   - {figure: publish_stall_real_s, at_most: 3}
   - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

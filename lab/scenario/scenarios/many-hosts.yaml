@@ -1,11 +1,11 @@
 about: >-
-  Europe has four times the hosts of any other region, and they all restart empty. Its link must carry
+  Europe has four times the hosts of any other region, and all but its relays restart empty. Its link must carry
   no more than the others. The links have room to spare here, so that more would show.
 size: 128MB
 budget_scale: 8
 warm_up: 5m
 measure: 15m
-copies: {europe: 8}
+copies: {europe: 12}
 concerned: europe-*
 faults:
   - {at: 2m, do: empty-disk, nodes: europe-host-*}

@@ -13,3 +13,4 @@ expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: recovered_worst_minute_s, at_most: 0.5}
   - {figure: recovered_worst_staleness_s, at_most: 10}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -9,3 +9,4 @@ expect:
   # Rounded rows may hold the bound even then.
   - {figure: warning_lead_s, at_least: 60, precisions: [auto, fixed], if_measured: true}
   - {figure: ready_after_s, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -15,3 +15,4 @@ expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: ready_after_s, at_least: 0}
   - {figure: recovery_bytes, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -7,3 +7,4 @@ expect:
   - {figure: rows_failed, at_most: 0}
   - {figure: dropouts, at_most: 1}
   - {figure: publish_stall_real_s, at_most: 3}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -11,3 +11,4 @@ expect:
   # With auto hardly a row waits, and a tenth of next to nothing is noise.
   - {figure: others_rise_s, at_most: 0.5, precisions: [auto]}
   - {figure: ready_after_s, at_least: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -8,3 +8,4 @@ faults:
   - {at: 45m, do: narrow, links: training>europe, scale: 0.05, for: 25m}
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}

@@ -8,3 +8,4 @@ faults:
   - {at: 25m, do: isolate, nodes: europe-relay-1, from: origin-*, for: 20m}
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: ready_after_s, at_least: 0}

@@ -11,3 +11,4 @@ faults:
   - {at: 20m, do: cut, links: [training>oceania, oceania>training], for: 20m}
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
+  - {figure: false_sickness, at_most: 0, if_measured: true}
