@@ -10,6 +10,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ import (
 // Options says what to run, and where.
 type Options struct {
 	Setting scenario.Setting
+	// Joining are further nodes, which get machines, folders and certificates, and wait for [Cluster.Change].
+	Joining []scenario.Node
 	Tables  []Table
 	Network network.Network
 	Program string // the freshet binary
@@ -49,6 +52,7 @@ type Node struct {
 
 // Cluster is a set of nodes and their configuration. It is safe for concurrent use.
 type Cluster struct {
+	// Nodes has all that belong to the cluster at any time of the run, those of the setting first.
 	Nodes []*Node
 	// Operator is where status is asked from. Isolate a node from it too, or
 	// that node's narrow view may be taken for the cluster's.
@@ -60,6 +64,7 @@ type Cluster struct {
 	mutex   sync.Mutex // guards the file and what follows
 	budgets scenario.Budgets
 	egress  float64
+	members []*Node
 }
 
 // Start starts every node, with budgets so high that they bind nothing.
@@ -78,12 +83,13 @@ func (c *Cluster) start() (err error) {
 	if c.Operator, err = c.options.Network.AddClient(scenario.TrainingSite); err != nil {
 		return err
 	}
-	for _, planned := range c.options.Setting.Nodes() {
+	for _, planned := range slices.Concat(c.options.Setting.Nodes(), c.options.Joining) {
 		if err := c.add(planned); err != nil {
 			return fmt.Errorf("prepare %s: %w", planned.Name, err)
 		}
 	}
-	if err := c.SetBudgets(nil); err != nil {
+	// The certificates are made from a file that lists every relay there will be.
+	if err := c.Change(c.Nodes, nil); err != nil {
 		return err
 	}
 	if err := c.Certs.Make(context.Background(), c.options.Program, c.configPath()); err != nil {
@@ -92,10 +98,11 @@ func (c *Cluster) start() (err error) {
 	if c.As, err = c.Certs.Roles(); err != nil {
 		return err
 	}
-	config := Config{Setting: c.options.Setting, Roster: c.roster()}
-	for _, node := range c.Nodes {
-		node.Command = config.Command(c.options.Program, node.member(), node.Folder.Path, c.configPath())
-		if err := node.Start(); err != nil {
+	if err := c.Change(nil, c.Find(c.options.Joining)); err != nil {
+		return err
+	}
+	for _, node := range c.Members() {
+		if err := c.Launch(node); err != nil {
 			return err
 		}
 	}
@@ -140,8 +147,15 @@ func (c *Cluster) add(planned scenario.Node) error {
 	return node.Clock.Set(0)
 }
 
-func (c *Cluster) roster() (roster Roster) {
-	for _, node := range c.Nodes {
+// Launch starts a node for the first time. A plain host is told of the relays that are members now.
+func (c *Cluster) Launch(node *Node) error {
+	config := Config{Setting: c.options.Setting, Roster: rosterOf(c.Members())}
+	node.Command = config.Command(c.options.Program, node.member(), node.Folder.Path, c.configPath())
+	return node.Start()
+}
+
+func rosterOf(nodes []*Node) (roster Roster) {
+	for _, node := range nodes {
 		roster = append(roster, node.member())
 	}
 	return roster
@@ -151,7 +165,7 @@ func (n *Node) member() Member { return Member{Node: n.Node, Address: n.Machine.
 
 // Addresses lists where a site's nodes of one role listen.
 func (c *Cluster) Addresses(role scenario.Role, site string) []string {
-	return c.roster().Of(role, site).Addresses()
+	return rosterOf(c.Members()).Of(role, site).Addresses()
 }
 
 // Replace does what an operator does about an origin node that is dead for good.

@@ -69,7 +69,7 @@ func (c *Cluster) SetEgress(bitsPerSecond float64) {
 func (c *Cluster) configPath() string { return filepath.Join(c.options.Scratch, "freshet.yaml") }
 
 func (c *Cluster) writeLocked() error {
-	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Roster: c.roster(), Budgets: c.budgets, Egress: c.egress}
+	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Roster: rosterOf(c.members), Budgets: c.budgets, Egress: c.egress}
 	return errors.Join(config.Write(c.configPath()), config.Write(filepath.Join(c.options.Logs, "freshet.yaml")))
 }
 

@@ -55,7 +55,7 @@ func (c *Cluster) Imported(ctx context.Context, relay *Node) (float64, error) {
 func (c *Cluster) Importer(ctx context.Context, region string) *Node {
 	var importer *Node
 	most := -1.0
-	for _, node := range c.Nodes {
+	for _, node := range c.Members() {
 		if node.Role != scenario.Relay || node.Site != region {
 			continue
 		}

@@ -67,7 +67,7 @@ var (
 
 // These have the faults that chaos does not draw too.
 var (
-	allNodeKinds = slices.Concat(nodeKinds, []Kind{Replace, Roll, Stutter, DropLarge, SlowCard, LossyCard, SlowDisk, PowerLoss})
+	allNodeKinds = slices.Concat(nodeKinds, []Kind{Replace, Roll, Stutter, DropLarge, SlowCard, LossyCard, SlowDisk, PowerLoss}, changeKinds)
 	allLinkKinds = slices.Concat(linkKinds, []Kind{Narrow})
 )
 
@@ -110,6 +110,8 @@ type Fault struct {
 	// For stutter it is the part of each second in which the node runs.
 	Scale float64
 
+	Shards int // reshard: how many there will be
+
 	// Sick says that status must name the fault's one node while it lasts. The figures named sick_ show whether it did.
 	Sick bool
 
@@ -117,6 +119,8 @@ type Fault struct {
 	Topologies []string
 
 	Drawn bool `yaml:"-"` // by chaos
+	// Joining and Leaving are the nodes that a change adds and removes. [Scenario.Timeline] works them out.
+	Joining, Leaving []Node `yaml:"-"`
 }
 
 // MayStrike reports whether the fault names a node, or names a job that the node could have.
@@ -149,6 +153,8 @@ func (f Fault) String() string {
 		if len(f.To) > 0 {
 			text += " to " + strings.Join(f.To, ", ")
 		}
+	case Reshard:
+		text += fmt.Sprintf(" to %d shards", f.Shards)
 	case Stutter:
 		text += fmt.Sprintf(" to %.0f ms a second", 1000*f.Scale)
 	case SlowCard, SlowDisk:
@@ -166,7 +172,7 @@ func (f Fault) String() string {
 }
 
 // check refuses a fault that would do nothing, since a run would then pass for nothing.
-func (f Fault) check(s Setting) error {
+func (f Fault) check(s Setting, nodes []Node) error {
 	var names []string
 	patterns := f.Nodes
 	switch {
@@ -176,7 +182,7 @@ func (f Fault) check(s Setting) error {
 			names = append(names, link.String())
 		}
 	case slices.Contains(allNodeKinds, f.Do) && s.System == Freshet:
-		for _, node := range s.Nodes() {
+		for _, node := range nodes {
 			names = append(names, node.Name)
 			if node.Alias != "" && !slices.Contains(names, node.Alias) {
 				names = append(names, node.Alias)
@@ -200,7 +206,7 @@ func (f Fault) checkAmounts(s Setting) error {
 	switch {
 	case f.At.Model(s)+f.For.Model(s) >= s.Measure.Model(s):
 		return errors.New("it would not end before the run does: measure for longer")
-	case f.For.Length == 0 && f.Do != Kill && f.Do != Stop && f.Do != Roll && !f.Do.Destroys():
+	case f.For.Length == 0 && f.Do != Kill && f.Do != Stop && f.Do != Roll && !f.Do.Destroys() && !f.Do.Changes():
 		return errors.New("for: say how long it lasts")
 	case f.Do == OldDisk && (f.Age.Length == 0 || f.Age.Model(s) > s.WarmUp.Model(s)+f.At.Model(s)):
 		return errors.New("age: the disk must date from within the run")

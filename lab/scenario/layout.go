@@ -46,17 +46,18 @@ type Node struct {
 // Serves reports whether the node answers lookups.
 func (n Node) Serves() bool { return n.Shards > 0 }
 
-// NewRelay returns a relay that serves. Each shard's relays and plain hosts are numbered from 1.
-func NewRelay(region string, shard, shards, number int) Node {
-	return Node{
-		Name: fmt.Sprintf("%s-relay-%d-%d", region, shard, number), Alias: fmt.Sprintf("%s-relay-%d", region, number),
-		Site: region, Role: Relay, Shard: shard, Shards: shards,
+// servingNode returns a relay that serves, or a plain host. Those of a shard are each numbered from 1.
+// After a change in the number of shards, names run like europe-host-0of3-1.
+func (s Setting) servingNode(role Role, region string, shard, shards, number int) Node {
+	label := strconv.Itoa(shard)
+	if shards != s.Shards {
+		label = fmt.Sprintf("%dof%d", shard, shards)
 	}
-}
-
-// NewHost returns a plain host.
-func NewHost(region string, shard, shards, number int) Node {
-	return Node{Name: fmt.Sprintf("%s-host-%d-%d", region, shard, number), Site: region, Role: Host, Shard: shard, Shards: shards}
+	node := Node{Name: fmt.Sprintf("%s-%s-%s-%d", region, role, label, number), Site: region, Role: role, Shard: shard, Shards: shards}
+	if role == Relay {
+		node.Alias = fmt.Sprintf("%s-relay-%d", region, number)
+	}
+	return node
 }
 
 // RegionNames lists the regions.
@@ -74,7 +75,7 @@ func (s Setting) Nodes() []Node {
 		nodes = append(nodes, s.relays(region)...)
 		for shard := range s.Shards {
 			for i := range s.PlainHosts(region) {
-				nodes = append(nodes, NewHost(region, shard, s.Shards, i+1))
+				nodes = append(nodes, s.servingNode(Host, region, shard, s.Shards, i+1))
 			}
 		}
 	}
@@ -91,7 +92,7 @@ func (s Setting) relays(region string) []Node {
 	}
 	for shard := range s.Shards {
 		for i := range relaysOfShard {
-			relays = append(relays, NewRelay(region, shard, s.Shards, i+1))
+			relays = append(relays, s.servingNode(Relay, region, shard, s.Shards, i+1))
 		}
 	}
 	return relays

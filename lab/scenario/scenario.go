@@ -115,8 +115,13 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 		}
 	}
 	faults = append(faults, s.drawChaos()...)
+	nodes := membership{Setting: s.Setting, present: s.Nodes(), ever: s.Nodes()}
 	for i, fault := range faults {
-		if problem := fault.check(s.Setting); problem != nil {
+		problem := fault.check(s.Setting, nodes.present)
+		if problem == nil && fault.Do.Changes() {
+			problem = nodes.apply(&faults[i])
+		}
+		if problem != nil {
 			err = errors.Join(err, fmt.Errorf("fault %d (%s): %w", i+1, fault.Do, problem))
 		}
 	}

@@ -28,7 +28,7 @@ func TestShippedScenariosAreSound(t *testing.T) {
 	for _, name := range Names() {
 		timeline(t, name, func(*Setting) {})
 		timeline(t, name, func(s *Setting) { s.Topology = Mesh })
-		timeline(t, name, func(s *Setting) { s.DedicatedRelays = true })
+		timeline(t, name, func(s *Setting) { s.DedicatedRelays = name != "change-relays" })
 	}
 }
 

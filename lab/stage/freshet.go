@@ -24,13 +24,13 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	}
 	s.cluster, err = cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: cluster.Tables(options.Workload, s.Precision), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
-		NewFolder: s.newFolder, Died: s.nodeDied, NoTLS: s.options.NoTLS,
+		Joining: scenario.Joining(s.timeline), NewFolder: s.newFolder, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {
 		return err
 	}
 	s.cleanups = append(s.cleanups, s.cluster.Close)
-	for _, node := range s.cluster.Nodes {
+	for _, node := range s.cluster.Members() {
 		s.servers[node.Role] = append(s.servers[node.Role], node.Process)
 	}
 	if s.options.NoTLS {
@@ -83,10 +83,10 @@ func (s *stage) saveDisks(ctx context.Context) error {
 			return f.Do.Destroys() && f.Do != scenario.EmptyDisk && f.MayStrike(node.Node)
 		})
 	}
-	if !slices.ContainsFunc(s.cluster.Nodes, needsRows) {
+	if !slices.ContainsFunc(s.cluster.Members(), needsRows) {
 		return nil
 	}
-	for _, node := range s.cluster.Nodes {
+	for _, node := range s.cluster.Members() {
 		if needsRows(node) {
 			if err := errors.Join(node.Stop(), node.Start()); err != nil {
 				return err
@@ -111,18 +111,13 @@ func (s *stage) program(ctx context.Context) (string, error) {
 }
 
 func (s *stage) connectReaders(ctx context.Context) error {
-	for _, node := range s.cluster.Nodes {
+	for _, node := range s.cluster.Members() {
 		if !node.Serves() {
 			continue
 		}
-		from := cluster.From(s.clients[node.Site])
-		host, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetHost, error) {
-			return traffic.DialHost(ctx, node.Machine.Address, from, s.cluster.As.Reader)
-		})
-		if err != nil {
+		if err := s.connectHost(ctx, node); err != nil {
 			return err
 		}
-		s.traffic.AddHost(node.Site, node.Name, host)
 	}
 	for _, region := range s.RegionNames() {
 		relays, from := s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region])
@@ -135,6 +130,18 @@ func (s *stage) connectReaders(ctx context.Context) error {
 		s.traffic.AddRegion(region, reader)
 	}
 	return nil
+}
+
+// connectHost has a node probed and scanned from now on.
+func (s *stage) connectHost(ctx context.Context, node *cluster.Node) error {
+	from := cluster.From(s.clients[node.Site])
+	host, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetHost, error) {
+		return traffic.DialHost(ctx, node.Machine.Address, from, s.cluster.As.Reader)
+	})
+	if err == nil {
+		s.traffic.AddHost(node.Site, node.Name, host)
+	}
+	return err
 }
 
 // dial gives a client some time to connect, and has it closed at the end.

@@ -95,15 +95,15 @@ func (r *review) reviewOutages(began time.Duration) {
 
 // node finds a node by its name. A peer's servers have nothing but that.
 func (r *review) node(name string) scenario.Node {
-	nodes := r.Nodes()
+	nodes := slices.Concat(r.Nodes(), scenario.Joining(r.timeline))
 	if i := slices.IndexFunc(nodes, func(node scenario.Node) bool { return node.Name == name }); i >= 0 {
 		return nodes[i]
 	}
 	return scenario.Node{Name: name}
 }
 
-// excused reports whether the scenario allows an outage: the host is concerned, or it is a relay
-// and the outage began while a fault was on that very relay.
+// excused reports whether the scenario allows an outage: the host is concerned, or it was joining,
+// or it is a relay and the outage began while a fault was on that very relay.
 func (r *review) excused(node scenario.Node, outage tally.Outage) bool {
 	if r.Concerned.MatchNode(node) {
 		return true
@@ -112,9 +112,12 @@ func (r *review) excused(node scenario.Node, outage tally.Outage) bool {
 	if r.cluster == nil {
 		slack = r.Model(faultTolerance)
 	}
-	return node.Role == scenario.Relay && slices.ContainsFunc(r.events, func(e *event) bool {
+	return slices.ContainsFunc(r.events, func(e *event) bool {
 		meanwhile := e.began-slack <= outage.From && outage.From <= e.ended+slack
-		return meanwhile && e.strikes(node) && e.fault.MayStopServing(node, r.Setting)
+		if e.fault.Do.Changes() {
+			return meanwhile && slices.Contains(e.fault.Joining, node)
+		}
+		return meanwhile && node.Role == scenario.Relay && e.strikes(node) && e.fault.MayStopServing(node, r.Setting)
 	})
 }
 

@@ -78,9 +78,17 @@ func (d *director) play(ctx context.Context, fault scenario.Fault, random *rand.
 	if len(fault.Links) > 0 {
 		return d.playOnLinks(ctx, fault)
 	}
+	if fault.Do.Changes() {
+		d.change(ctx, fault)
+		return nil
+	}
 	nodes, err := d.choose(ctx, fault.Nodes)
 	if err != nil {
 		return err
+	}
+	if len(nodes) == 0 {
+		d.violate(changeable, "%s found no such node: the change that adds it had not begun", fault)
+		return nil
 	}
 	a := attack{director: d, Fault: fault, nodes: nodes, random: random}
 	if fault.Do == scenario.OldDisk {
@@ -121,7 +129,7 @@ func (d *director) choose(ctx context.Context, patterns scenario.Patterns) ([]*c
 	if slices.Contains(patterns, scenario.Importer) {
 		patterns = slices.Concat(patterns, scenario.Patterns{d.cluster.Importer(ctx, d.RegionNames()[0]).Name})
 	}
-	return slices.DeleteFunc(slices.Clone(d.cluster.Nodes), func(node *cluster.Node) bool { return !patterns.MatchNode(node.Node) }), nil
+	return slices.DeleteFunc(d.cluster.Members(), func(node *cluster.Node) bool { return !patterns.MatchNode(node.Node) }), nil
 }
 
 // takeTurn waits until no other fault has its turn on a node or link.

@@ -22,7 +22,7 @@ func (s *stage) watchTombstones(ctx context.Context) (report.Figures, error) {
 	figures := report.Figures{}
 	for deadline := s.now() + forgetWithin; ; sleep(ctx, time.Second) {
 		var most float64
-		for _, node := range s.cluster.Nodes {
+		for _, node := range s.cluster.Members() {
 			count, err := s.cluster.Gauge(ctx, node, s.clients[node.Site], "freshet_tombstones")
 			if err != nil {
 				return nil, err

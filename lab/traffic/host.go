@@ -47,6 +47,18 @@ func (t *Traffic) AddHost(region, name string, client Host) {
 	h.client = client
 }
 
+// RemoveHost ends the probes of a host that leaves for good. Readers still check whatever it answers them.
+func (t *Traffic) RemoveHost(name string) {
+	h := t.host("", name)
+	t.mu.Lock()
+	h.client = nil
+	t.mu.Unlock()
+	// This waits for the probe under way, and keeps any other from starting.
+	for !h.probing.CompareAndSwap(false, true) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // host finds a host by name. A reader may meet one before it is added.
 func (t *Traffic) host(region, name string) *host {
 	if h, ok := t.named.Load(name); ok {
