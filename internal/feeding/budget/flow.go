@@ -28,6 +28,7 @@ type Flow struct {
 	weight  int // at the last Ask
 	waiting bool
 	served  recent
+	watch   progressWatch
 
 	turn      float64 // wire bytes of the turn in progress
 	committed float64 // charged to the pace but not yet on the wire
@@ -50,6 +51,7 @@ func (f *Flow) Ask(weight int) { f.weight, f.waiting = weight, true }
 // Observe charges what the kernel has sent since the last reading. Call it every [Step].
 func (f *Flow) Observe(now time.Duration, counters Counters) {
 	f.gate.advance(now)
+	f.noteProgress(counters)
 	f.book(f.meter.read(f.gate.now, counters))
 }
 

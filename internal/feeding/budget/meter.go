@@ -6,8 +6,11 @@ import "time"
 type Counters struct {
 	// Totals since the connection opened. The 32-bit ones wrap.
 	Sent       uint64 // payload bytes, retransmissions included
+	Acked      uint64 // payload bytes that the far end has acknowledged
 	Received   uint64 // payload bytes
 	Segments   uint32 // sent, of any kind
+	Data       uint32 // segments sent with a payload
+	Resent     uint32 // those of them that were retransmissions
 	OutOfOrder uint32 // segments received after a gap
 
 	// The present state, in bytes.

@@ -21,6 +21,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
@@ -73,6 +74,7 @@ type Exchange struct {
 	throttle  *throttle
 	unproven  *admission.Pool[*socket]
 	changed   chan struct{} // remotes has changed
+	probing   atomic.Bool
 
 	mu        sync.Mutex
 	remotes   []Remote
@@ -124,6 +126,20 @@ func (x *Exchange) SetShare(share Share) {
 func (x *Exchange) Usage() (usage []Usage) {
 	x.throttle.with(func(now time.Duration, gate *budget.Gate) { usage = gate.Usage(now) })
 	return usage
+}
+
+// TakeProgress returns what each open connection out of this site has achieved
+// since the last call, by the site at its far end.
+func (x *Exchange) TakeProgress() map[string][]budget.Progress {
+	bySite := map[string][]budget.Progress{}
+	x.throttle.with(func(time.Duration, *budget.Gate) {
+		for _, lane := range x.throttle.lanes {
+			if site := lane.remote.Site; site != "" {
+				bySite[site] = append(bySite[site], lane.flow.TakeProgress())
+			}
+		}
+	})
+	return bySite
 }
 
 // Run dials, accepts and ticks the node until ctx ends or the listener closes.

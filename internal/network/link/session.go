@@ -50,11 +50,15 @@ type session struct {
 	wake   chan struct{}
 	ended  chan struct{} // closed once the peer is
 	frame  []byte        // the sender's scratch
+	prober prober
 }
 
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
+	if socket.lane != nil {
+		s.prober.wanted = &x.probing
+	}
 	unregister, err := x.register(keyOf(remote), s)
 	if err != nil {
 		x.logRefusal(socket.conn, remote, err)
@@ -67,6 +71,9 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	x.log.Info("connected", "peer", remote.Name, "site", remote.Site)
 
 	socket.cipher.endGreeting()
+	if socket.lane != nil {
+		socket.lane.identify(remote)
+	}
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send()) })
 	socket.fail(readFrames(socket.stream(), func(frame []byte) error {
@@ -160,7 +167,7 @@ func (s *session) use(turn budget.Turn) (more bool, err error) {
 	for left := turn.Bytes; left > 0; left -= step {
 		want := min(left, step)
 		for s.socket.queued() < want {
-			if !s.queueFrame(turn.Rate) {
+			if !s.queueFrame(turn) {
 				err := s.socket.sealAndFlush(want)
 				return s.socket.queued() > 0, err // sealing adds bytes
 			}
@@ -173,8 +180,13 @@ func (s *session) use(turn budget.Turn) (more bool, err error) {
 }
 
 // queueFrame moves the peer's next frame, if it has one, to the outbox.
-func (s *session) queueFrame(rate float64) bool {
-	if s.frame = s.peer.Next(clock.Now(), s.frame[:0], rate); len(s.frame) == 0 {
+func (s *session) queueFrame(turn budget.Turn) bool {
+	now := clock.Now()
+	s.frame = s.peer.Next(now, s.frame[:0], turn.Rate)
+	if len(s.frame) == 0 {
+		s.frame = s.prober.next(now, s.frame, turn)
+	}
+	if len(s.frame) == 0 {
 		return false
 	}
 	outbox := s.socket.queue()

@@ -196,5 +196,5 @@ func (c *ownCounts) estimate() budget.Counters {
 	const segment, header = 1200, 114
 	sent, read := c.written.Load()*6/5, c.read.Load()
 	segments := (sent+read)/segment + c.writes.Load() + c.reads.Load()
-	return budget.Counters{Sent: sent, Received: read, Segments: uint32(segments), Segment: segment, Header: header}
+	return budget.Counters{Sent: sent, Acked: c.written.Load(), Received: read, Segments: uint32(segments), Segment: segment, Header: header}
 }

@@ -51,8 +51,11 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 	inFlight := int64(info.Bytes_sent-info.Bytes_retrans) - int64(info.Bytes_acked) - int64(info.Sacked)*int64(info.Snd_mss)
 	return budget.Counters{
 		Sent:          info.Bytes_sent,
+		Acked:         info.Bytes_acked,
 		Received:      info.Bytes_received,
 		Segments:      info.Segs_out,
+		Data:          info.Data_segs_out,
+		Resent:        info.Total_retrans,
 		OutOfOrder:    info.Rcv_ooopack,
 		Unsent:        int(info.Notsent_bytes),
 		Unacked:       int(max(inFlight, 0)),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -24,6 +25,7 @@ type lane struct {
 	flow     *budget.Flow
 	turns    chan budget.Turn       // holds the one turn that was asked for
 	counters func() budget.Counters // nil until connected; guarded by throttle.mu
+	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
 }
 
 func newThrottle() *throttle {
@@ -89,6 +91,10 @@ func (l *lane) watch(counters func() budget.Counters) {
 		l.counters = counters
 		l.observe()
 	})
+}
+
+func (l *lane) identify(remote replica.Identity) {
+	l.throttle.with(func(time.Duration, *budget.Gate) { l.remote = remote })
 }
 
 func (l *lane) ask(weight int) <-chan budget.Turn {

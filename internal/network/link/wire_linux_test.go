@@ -12,14 +12,14 @@ import (
 )
 
 var (
-	wire  = flag.Bool("wire", false, "hold real sockets to the kernel's byte counters; needs root and about a minute")
-	plain = flag.Bool("plain", false, "with -wire, do without TLS")
+	onWire = flag.Bool("wire", false, "hold real sockets to the kernel's byte counters; needs root and about a minute")
+	plain  = flag.Bool("plain", false, "with -wire, do without TLS")
 )
 
 // TestWire checks the budget against a qdisc's counters, and logs how much of it was used.
 // Three senders share a link to two receivers. A fault begins once a whole window is full.
 func TestWire(t *testing.T) {
-	if !*wire {
+	if !*onWire {
 		t.Skip("run with -wire")
 	}
 	const far = 40 * time.Millisecond // each way
