@@ -14,6 +14,7 @@ import (
 // log and proposals end with its reign, so that entry is the one proposed.
 type proposal struct {
 	index uint64
+	at    time.Duration
 	done  func(uint64, error)
 }
 
@@ -25,7 +26,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
 	}
 	if done != nil {
-		m.reign.proposals = append(m.reign.proposals, proposal{m.last.Index + 1, done})
+		m.reign.proposals = append(m.reign.proposals, proposal{m.last.Index + 1, now, done})
 	}
 	m.drive(now)
 	return nil

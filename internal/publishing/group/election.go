@@ -32,6 +32,8 @@ type election struct {
 	// barren counts terms since the last leader. Each makes the next wait longer,
 	// so that elections end even on disks that are slow to fsync.
 	barren int
+	// mayStepDownAt spaces out the times that an unfit leader leaves the others to elect a new one.
+	mayStepDownAt time.Duration
 }
 
 // reign is the time for which a member leads in one term.
@@ -50,6 +52,8 @@ type reign struct {
 	movedAt time.Duration
 	// furthestAt is the last tick at which no other member reached more regions.
 	furthestAt time.Duration
+	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
+	fitAt, transferUntil time.Duration
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
 	compareAt  time.Duration
 	auditAfter uint64
@@ -72,6 +76,9 @@ func (m *member) postpone(now time.Duration) {
 	turn := time.Duration(max(m.roster.seatOf(m.name()), 0)) * seatStagger
 	if !m.condition.Warm {
 		turn += seats * seatStagger
+	}
+	if m.unfit() {
+		turn += 2 * seats * seatStagger // after every fit member, even a cold one
 	}
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
 	m.campaignAt = now + time.Duration(max(m.barren, 1))*leaderSilence + TickEvery + turn + jitter
@@ -108,11 +115,14 @@ func (m *member) observe(now time.Duration) {
 	m.leader = status.Lead
 	leading := status.RaftState == raft.StateLeader
 	if m.reign != nil && (!leading || m.reign.term != m.hard.Term) {
+		if now > m.reign.transferUntil {
+			m.node.depositions++
+		}
 		m.abdicate()
 		m.postpone(now)
 	}
 	if leading && m.reign == nil {
-		m.reign, m.barren = &reign{term: m.hard.Term, began: now, movedAt: now}, 0
+		m.reign, m.barren = &reign{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.log.Info("leading", "term", m.hard.Term)
 	}
 }
@@ -144,6 +154,9 @@ func (m *member) lead(now time.Duration) {
 		}
 	}
 	m.promote()
+	if !m.unfit() {
+		r.fitAt = now
+	}
 	if !m.outreached(now) {
 		r.furthestAt = now
 	}
@@ -152,7 +165,7 @@ func (m *member) lead(now time.Duration) {
 	} else if now-r.movedAt > stallTime && m.hard.Commit > m.handed.Index {
 		// The others commit, and this node's disk or machine is stuck.
 		r.movedAt = now
-		m.resign()
+		m.resign(now)
 	}
 	m.raft.Tick()
 }
@@ -174,16 +187,33 @@ func (m *member) keepsUp(id uint64) bool {
 	return progress.State == tracker.StateReplicate && progress.Match >= m.reign.handed
 }
 
-// handOver passes leadership to a voter that has just answered, if it would lead better:
-// it has reached more regions for a while, or it is warm, and the first seat or we are cold.
+// handOver passes leadership to a voter that has just answered, if it would lead better.
 func (m *member) handOver(now time.Duration, a *answer) {
 	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
-	better := a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.condition.Warm) ||
-		a.Reach > m.condition.Reach && now-m.reign.furthestAt > settleTime
-	if better && place >= 0 && now-m.reign.began > settleTime && m.keepsUp(a.ID) {
-		m.raft.TransferLeader(a.ID)
+	if place >= 0 && now-m.reign.began > settleTime && m.wouldLeadBetter(now, a, place) && m.keepsUp(a.ID) {
+		m.transfer(now, a.ID)
 		m.drive(now)
 	}
+}
+
+// wouldLeadBetter compares this leader with the member in a seat. Fitness counts
+// first, then the number of regions reached, then warmth, and last the order of the seats.
+func (m *member) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
+	switch {
+	case a.Unfit:
+		return false
+	case m.unfit():
+		// The first to answer would do, but one that is warm and reaches as far is given time to answer too.
+		return a.Warm && a.Reach >= m.condition.Reach || a.Reach > 0 && now-m.reign.fitAt > 2*askIdly
+	case a.Reach > m.condition.Reach && now-m.reign.furthestAt > settleTime:
+		return true
+	}
+	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.condition.Warm)
+}
+
+func (m *member) transfer(now time.Duration, to uint64) {
+	m.reign.transferUntil = now + 2*quorumTicks*TickEvery
+	m.raft.TransferLeader(to)
 }
 
 // outreached reports whether another member has lately said that it reaches more regions.
@@ -194,18 +224,23 @@ func (m *member) outreached(now time.Duration) bool {
 }
 
 // resign passes leadership to the voter with the longest log, and reports whether there is one.
-func (m *member) resign() bool {
-	var heir, longest uint64
+// It passes over an unfit voter if a fit one keeps up.
+func (m *member) resign(now time.Duration) bool {
+	hasFitSuccessor := slices.ContainsFunc(m.roster.Seats[:], func(s seat) bool { return m.isFitVoter(now, s) && m.keepsUp(s.ID) })
+	var successor, longest uint64
 	progress := m.progress()
 	for _, s := range m.roster.Seats {
+		if hasFitSuccessor && !m.isFitVoter(now, s) {
+			continue
+		}
 		if p := progress[s.ID]; s.Voter && p.Match > longest {
-			heir, longest = s.ID, p.Match
+			successor, longest = s.ID, p.Match
 		}
 	}
-	if heir != raft.None {
-		m.raft.TransferLeader(heir)
+	if successor != raft.None {
+		m.transfer(now, successor)
 	}
-	return heir != raft.None
+	return successor != raft.None
 }
 
 // Resign starts to pass on the groups that this node leads, so that it can stop
@@ -214,7 +249,7 @@ func (n *Node) Resign(now time.Duration) (leading bool) {
 	for _, g := range n.groups {
 		g.leaving = true
 		if m := g.member; m != nil && m.reign != nil {
-			leading = m.resign() || leading
+			leading = m.resign(now) || leading
 			m.drive(now)
 		}
 	}

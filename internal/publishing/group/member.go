@@ -161,6 +161,10 @@ func (m *member) tick(now time.Duration) {
 	if !m.admitted {
 		return
 	}
+	if m.reign != nil && m.mustStepDown(now) {
+		m.stepDown(now)
+		return
+	}
 	if m.reign != nil {
 		m.lead(now)
 		m.recordOverrides(now)

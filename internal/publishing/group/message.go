@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
 )
 
 // Message goes from one node to another about one group. It has one of raft,
@@ -49,6 +51,9 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
+	// Unfit says that the node should not lead this group if another can. Fitness is its account of itself.
+	Unfit   bool            `json:",omitempty"`
+	Fitness *fitness.Report `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
 	Digest     Digest
 	Uncompared bool

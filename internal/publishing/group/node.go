@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
@@ -25,6 +26,12 @@ type Node struct {
 	queued  []queuedWrite
 	writing bool
 	rounds  rounds
+	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.
+	queuedAt, writingSince time.Duration
+	// fitness is what the node tells the others of itself; see fitness.go.
+	fitness *fitness.Report
+	// depositions counts the times that it has lost a group which it was not handing over.
+	depositions int
 	// err is final. Once it is set, nothing is sent, written or applied.
 	err error
 }
@@ -84,6 +91,7 @@ func (n *Node) Tick(now time.Duration) {
 		g.tick(now)
 	}
 	n.maybeStartRound(now)
+	n.dateWrites(now)
 }
 
 // Receive takes a message from another node.
@@ -172,6 +180,7 @@ func (n *Node) flush() {
 	}
 	queued := n.queued
 	n.queued, n.writing = nil, true
+	n.queuedAt, n.writingSince = 0, n.queuedAt
 	var writes []wal.Write
 	for _, q := range queued {
 		if q.write != nil {
@@ -193,7 +202,7 @@ func (n *Node) flush() {
 			}
 			q.then(now, entries)
 		}
-		n.writing = false
+		n.writing, n.writingSince = false, 0
 		n.flush()
 	})
 }

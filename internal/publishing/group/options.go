@@ -13,6 +13,7 @@
 //   - seats.go: a member that has lost entries gives its seat to a new id.
 //   - override.go: an operator's word to go on without some members is recorded in the log.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
+//   - fitness.go: a node that has found itself sick gives up the groups that it leads.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
 //   - checkpoint.go, snapshot.go: cutting the log, and catching up without it.

@@ -36,6 +36,8 @@ type machine struct {
 	cold bool
 	// reach is how many regions they say that they could feed.
 	reach int
+	// losesEntries drops the messages with entries that it sends, and lets heartbeats through.
+	losesEntries bool
 	// forgery, unless zero, is XORed into the rows that it loads.
 	forgery byte
 }

@@ -89,9 +89,10 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 
 func (g *group) standing(now time.Duration) *answer {
 	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
+	a.Unfit, a.Fitness = g.unfit(), g.node.fitness
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
-		if !g.leaving && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
+		if !g.leaving && !a.Unfit && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
 			a.Warm, a.Reach = g.condition.Warm, g.condition.Reach
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom

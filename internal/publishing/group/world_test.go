@@ -146,7 +146,7 @@ func (w *world) carry(arrive func()) {
 
 func (w *world) send(from *machine, node string, message group.Message) {
 	to := w.machine(node)
-	if w.cut[[2]*machine{from, to}] > 0 {
+	if w.cut[[2]*machine{from, to}] > 0 || from.losesEntries && message.Bulky() {
 		return
 	}
 	if w.chance(0.05) {

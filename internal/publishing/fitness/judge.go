@@ -1,0 +1,182 @@
+package fitness
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+)
+
+// State says which groups a node should lead.
+//
+//	Healthy ──► Sick ◄──► OnTrial ──► Healthy
+type State uint8
+
+// The states. Their numbers are sent between nodes.
+const (
+	// Healthy: it leads its usual groups, and those of nodes that are dead or sick.
+	Healthy State = iota
+	// Sick: it leads only what no other node can. It stays so until its symptoms have gone and its back-off has ended.
+	Sick
+	// OnTrial: it leads one group, because some sicknesses show only under load.
+	OnTrial
+)
+
+// Report is what a node tells the other origin nodes of itself.
+type Report struct {
+	State State
+	// Evidence is why it is sick, or was before its trial.
+	Evidence string `json:",omitempty"`
+	// Depositions counts the times that it has lately lost groups which it was not handing over.
+	Depositions int
+	Vitals      Vitals
+}
+
+// Describe tells an operator what is wrong with a node that is not healthy.
+func (r *Report) Describe() string {
+	if r.State == OnTrial {
+		return r.Evidence + " (it is now on trial, with one group)"
+	}
+	return r.Evidence
+}
+
+// These are in units of a judge's patience, which is 20 seconds at the default staleness target.
+const (
+	trialLength    = 4
+	firstBackoff   = 10
+	longestBackoff = 40
+	// depositionMemory is how long a deposition counts for.
+	depositionMemory = 10
+)
+
+// leastPatience outlasts a change of leader, and the age of the other nodes' reports.
+const leastPatience = 3 * time.Second
+
+// Judge is a node's judgement of itself. It is not safe for concurrent use.
+type Judge struct {
+	patience time.Duration
+	log      *slog.Logger
+
+	state    State
+	since    time.Duration
+	evidence string
+	// wait is the back-off of a Sick node, counted from since.
+	wait    time.Duration
+	backoff health.Backoff
+
+	symptoms    map[string]*symptom
+	depositions []time.Duration
+}
+
+type symptom struct {
+	health.Symptom
+	// evidence is from the last finding in which the symptom was present.
+	evidence string
+}
+
+// NewJudge returns the judge of a healthy node, in a cluster with the given staleness target.
+func NewJudge(target time.Duration, log *slog.Logger) *Judge {
+	patience := max(health.Patience(target), leastPatience)
+	return &Judge{
+		patience: patience, log: log, symptoms: map[string]*symptom{},
+		backoff: health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
+	}
+}
+
+// Step takes the node's latest vitals, and the latest reports of the other nodes that are up. It returns the node's own report.
+func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *Report {
+	var peers []*Report
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		peers = append(peers, others[name])
+	}
+	j.countDepositions(now, own.Deposed)
+	j.observe(now, own, peers)
+
+	evidence, hasSymptom := j.lastingSymptom()
+	switch inState := now - j.since; {
+	case j.state != Sick && hasSymptom:
+		j.evidence, j.wait = evidence, j.backoff.Next()
+		j.move(now, Sick)
+		j.log.Warn("this node is sick, and hands its groups to the others", "evidence", evidence)
+	case j.state == Sick && !hasSymptom && j.backoffIsOver(inState, peers):
+		j.move(now, OnTrial)
+		j.log.Info("this node shows no symptoms, and takes one group on trial")
+	case j.state == OnTrial && inState >= trialLength*j.patience && j.isClear():
+		j.evidence = ""
+		j.move(now, Healthy)
+		j.log.Info("this node has recovered, and takes its groups back")
+	case j.state == Healthy && inState >= j.backoff.Longest:
+		j.backoff.Reset()
+	}
+	return &Report{State: j.state, Evidence: j.evidence, Depositions: len(j.depositions), Vitals: own}
+}
+
+func (j *Judge) move(now time.Duration, to State) { j.state, j.since = to, now }
+
+// countDepositions counts the loss of several groups at about the same time as one.
+func (j *Judge) countDepositions(now time.Duration, deposed bool) {
+	j.depositions = slices.DeleteFunc(j.depositions, func(at time.Duration) bool { return now-at > depositionMemory*j.patience })
+	if deposed && (len(j.depositions) == 0 || now-j.depositions[len(j.depositions)-1] > 2*interval) {
+		j.depositions = append(j.depositions, now)
+	}
+}
+
+// observe updates every symptom. Those of which there is no news, such as a link that nobody has now, fade.
+func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
+	findings := map[string]finding{
+		"pauses":      examineRunning(own, peers),
+		"depositions": examineDepositions(len(j.depositions), peers),
+	}
+	for _, w := range waits {
+		findings[w.name] = w.examine(own, peers)
+	}
+	for region, found := range examineLinks(own, j.state, peers) {
+		findings["link to "+region] = found
+	}
+	for name := range findings {
+		if j.symptoms[name] == nil {
+			j.symptoms[name] = &symptom{Symptom: health.NewSymptom(j.patience)}
+		}
+	}
+	for name, s := range j.symptoms {
+		found, examined := findings[name]
+		if !examined {
+			found = absent
+		}
+		s.Observe(now, found.severity)
+		if found.severity > 0 {
+			s.evidence = found.evidence
+		}
+	}
+}
+
+func (j *Judge) lastingSymptom() (evidence string, found bool) {
+	for _, name := range slices.Sorted(maps.Keys(j.symptoms)) {
+		if s := j.symptoms[name]; s.Lasts() {
+			return s.evidence, true
+		}
+	}
+	return "", false
+}
+
+// isClear reports whether no symptom is building up. A mild one takes longer than a trial to last.
+func (j *Judge) isClear() bool {
+	for _, s := range j.symptoms {
+		if s.Level() > 0.25 {
+			return false
+		}
+	}
+	return true
+}
+
+// backoffIsOver cuts a long back-off short if no other node is doing well. This node may
+// then be the best there is, and the one that leads has nobody else to compare itself with.
+func (j *Judge) backoffIsOver(waited time.Duration, peers []*Report) bool {
+	doesWell := func(peer *Report) bool { return peer.State == Healthy && !peer.Vitals.deliversLessThan(0.5) }
+	if !slices.ContainsFunc(peers, doesWell) {
+		return waited >= j.backoff.First
+	}
+	return waited >= j.wait
+}

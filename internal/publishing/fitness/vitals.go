@@ -1,0 +1,142 @@
+package fitness
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/health"
+)
+
+// Vitals is how a node has done for about the last second.
+type Vitals struct {
+	// Running is the part of recent time for which its process was not paused.
+	Running float64
+	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
+	Disk, Commit, Follow time.Duration
+	// Deposed says that it lost a group which it was not handing over.
+	Deposed bool
+	// Share is the part of every budget that its groups are worth.
+	Share float64
+	// Links has the regions to which it is connected.
+	Links map[string]Link
+}
+
+// Link is how a node has done on the link to one region.
+type Link struct {
+	// Delivered is the bytes a second that the region acknowledged. Due is what the node's Share comes to on this link.
+	Delivered, Due float64
+	// Backlogged says that the node had more to send nearly all the time.
+	Backlogged bool
+	// Relays counts the connections that had more to send for most of the time.
+	Relays int
+	// Quality is 1 if the best of the connections neither stalled nor sent anything twice, and 0 if it always did.
+	Quality float64
+}
+
+// Sample is how a node's part in its groups is going at one moment.
+type Sample struct {
+	// Disk is how long its oldest write to the log has been waiting.
+	Disk time.Duration
+	// Commit is how long a publish has been waiting, in the slowest group that it leads.
+	Commit time.Duration
+	// Follow is how long it has lacked committed entries, in the quickest group that it follows.
+	// MissingEntries is how many it lacks in all of those groups.
+	Follow         time.Duration
+	MissingEntries uint64
+	// Depositions counts the groups that it has lost without handing them over, since it started.
+	Depositions int
+	// Share is the part of all groups that it leads, and has had time to start feeding.
+	Share float64
+}
+
+const (
+	// interval is how long vitals are measured for.
+	interval = time.Second
+	// A connection is backlogged if it has more to send for this part of the time.
+	backloggedPart = 0.8
+)
+
+// Recorder adds samples up into vitals. Its zero value is ready to use.
+type Recorder struct {
+	pauses  health.Pauses
+	started bool
+	// The interval began with the sample first, which ended the last one, and has reached the sample last.
+	began, sampled time.Duration
+	first, last    Sample
+	// sum adds up the waits and shares of so many samples.
+	sum     Sample
+	samples int
+}
+
+// Add takes a sample. Call it about twenty times a second.
+func (r *Recorder) Add(now time.Duration, sample Sample) {
+	if !r.started {
+		r.started, r.began = true, now
+	}
+	r.pauses.Ran(now)
+	r.sampled, r.last = now, sample
+	r.samples++
+	r.sum.Disk += sample.Disk
+	r.sum.Commit += sample.Commit
+	r.sum.Follow += sample.Follow
+	r.sum.Share += sample.Share
+}
+
+// Due reports whether it is time to call Take.
+func (r *Recorder) Due() bool { return r.sampled-r.began >= interval }
+
+// Take ends an interval. It is given what each connection achieved in it, and the budgets
+// in bits a second, both by region. egress limits all links together, unless it is zero.
+func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[string]float64, egress float64) Vitals {
+	samples := time.Duration(r.samples)
+	vitals := Vitals{
+		Running: 1 - r.pauses.Share(),
+		Disk:    r.sum.Disk / samples,
+		Commit:  r.sum.Commit / samples,
+		Deposed: r.last.Depositions > r.first.Depositions,
+		Share:   r.sum.Share / float64(r.samples),
+		Links:   map[string]Link{},
+	}
+	if catchingUp := r.last.MissingEntries < r.first.MissingEntries; !catchingUp {
+		vitals.Follow = r.sum.Follow / samples
+	}
+
+	var delivered float64
+	for _, ofRegion := range connections {
+		for _, connection := range ofRegion {
+			delivered += float64(connection.Delivered) / (r.sampled - r.began).Seconds()
+		}
+	}
+	egressIsFull := egress > 0 && delivered > fullShare*vitals.Share*egress/8
+	for region, ofRegion := range connections {
+		if link, measured := measureLink(ofRegion, egressIsFull); measured {
+			link.Due = vitals.Share * budgets[region] / 8
+			vitals.Links[region] = link
+		}
+	}
+	r.began, r.first, r.sum, r.samples = r.sampled, r.last, Sample{}, 0
+	return vitals
+}
+
+// measureLink sums up the connections to one region. It leaves out those that have only just opened.
+func measureLink(connections []budget.Progress, egressIsFull bool) (link Link, measured bool) {
+	for _, connection := range connections {
+		if connection.Open < interval/2 {
+			continue
+		}
+		measured = true
+		open := connection.Open.Seconds()
+		waiting, stalled := connection.Waiting.Seconds()/open, connection.Stalled.Seconds()/open
+		if egressIsFull {
+			waiting = stalled // the rest of the wait was for the node's other links to have their turns
+		}
+		link.Delivered += float64(connection.Delivered) / open
+		link.Backlogged = link.Backlogged || waiting >= backloggedPart
+		if waiting > 0.5 {
+			link.Relays++
+		}
+		resent := min(1, float64(connection.Resent)/float64(max(connection.Segments, 1)))
+		link.Quality = max(link.Quality, (1-stalled)*(1-resent))
+	}
+	return link, measured
+}

@@ -1,0 +1,144 @@
+package group
+
+// A node judges its own fitness to lead (package fitness), and tells the others in its answers.
+// An unfit node hands its groups over, is handed none, and campaigns last. It still votes
+// and stores entries, and it still leads a group that no fit member can take.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
+)
+
+const (
+	// handoverPatience is how long an unfit leader tries to hand over before it simply steps down.
+	handoverPatience = 2500 * time.Millisecond
+	// stepDownEvery keeps a member that wins the election after all from stepping down again and again.
+	stepDownEvery = 30 * time.Second
+	// A new leader spends its group's share of the links only after its lease has begun and the budget has settled.
+	rampUp = leaseWait + time.Second
+)
+
+// SetFitness sets the node's judgement of itself. The report must not be changed afterwards.
+func (n *Node) SetFitness(report *fitness.Report) { n.fitness = report }
+
+// FitnessOfOthers returns, by name, what the nodes that share a group with this one have lately said of themselves.
+func (n *Node) FitnessOfOthers(now time.Duration) map[string]*fitness.Report {
+	newest := map[string]heard{}
+	for _, g := range n.groups {
+		for node, a := range g.answers {
+			if g.up(now, node) && a.Fitness != nil && a.at >= newest[node].at {
+				newest[node] = a
+			}
+		}
+	}
+	reports := map[string]*fitness.Report{}
+	for _, node := range slices.Sorted(maps.Keys(newest)) {
+		reports[node] = newest[node].Fitness
+	}
+	return reports
+}
+
+// unfit reports whether this node should leave the group to others.
+func (g *group) unfit() bool {
+	if g.node.fitness == nil {
+		return false
+	}
+	switch g.node.fitness.State {
+	case fitness.Sick:
+		return true
+	case fitness.OnTrial:
+		return g != g.node.trialGroup()
+	}
+	return false
+}
+
+// trialGroup is the one group that a node on trial may lead, or nil. It is one that
+// would come back to the node anyway, and not group 0, which has other duties, if there is a choice.
+func (n *Node) trialGroup() *group {
+	for _, g := range slices.Backward(n.groups) {
+		if g.known.Seats[0].Node == g.name() {
+			return g
+		}
+	}
+	return nil
+}
+
+// isFitVoter reports whether a seat has another node's voter, which is up and fit to lead.
+func (m *member) isFitVoter(now time.Duration, s seat) bool {
+	return s.Voter && m.seated(now, s.Node) && !m.answers[s.Node].Unfit
+}
+
+// mustStepDown reports whether an unfit leader has failed to hand over, and can safely leave.
+//
+// A handover first sends the successor the rest of the log, and that may be just what does not
+// get through, while heartbeats do. But then the leader's log is the longest, and it will
+// vote for nobody. So both other voters must be up, to elect one of themselves.
+func (m *member) mustStepDown(now time.Duration) bool {
+	if !m.unfit() || now-m.reign.fitAt < handoverPatience || now < m.mayStepDownAt {
+		return false
+	}
+	others, hasSuccessor := 0, false
+	for _, s := range m.roster.Seats {
+		if s.Voter && m.seated(now, s.Node) {
+			others++
+			hasSuccessor = hasSuccessor || m.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= m.reign.handed
+		}
+	}
+	return others == seats-1 && hasSuccessor
+}
+
+func (m *member) stepDown(now time.Duration) {
+	m.log.Warn("stepping down, since this node is sick and cannot hand the group over")
+	m.mayStepDownAt = now + stepDownEvery
+	m.restart(nil)
+}
+
+// dateWrites notes since when writes have been waiting, to within a tick.
+func (n *Node) dateWrites(now time.Duration) {
+	if n.queuedAt == 0 && len(n.queued) > 0 {
+		n.queuedAt = now
+	}
+	if n.writingSince == 0 && n.writing {
+		n.writingSince = now
+	}
+}
+
+// Sample says how the node's part in the groups is going at this moment.
+func (n *Node) Sample(now time.Duration) fitness.Sample {
+	sample := fitness.Sample{Depositions: n.depositions}
+	if n.writingSince != 0 {
+		sample.Disk = now - n.writingSince
+	}
+	var lags []time.Duration
+	for _, g := range n.groups {
+		switch m := g.member; {
+		case m == nil || m.raft == nil || !m.admitted:
+		case m.reign != nil:
+			sample.Commit = max(sample.Commit, m.commitWait(now))
+			if now-m.reign.began > rampUp {
+				sample.Share += 1 / float64(len(n.groups))
+			}
+		case len(m.confirmed) == 0:
+			lags = append(lags, 0)
+		default:
+			lags = append(lags, now-m.confirmed[0].asOf)
+			sample.MissingEntries += m.confirmed[len(m.confirmed)-1].index - min(m.handed.Index, m.confirmed[len(m.confirmed)-1].index)
+		}
+	}
+	if len(lags) > 0 {
+		sample.Follow = slices.Min(lags) // if only some groups lag, their leader is the likelier cause
+	}
+	return sample
+}
+
+// commitWait is how long a leader's oldest publish, or its next proof of freshness, has been waiting.
+func (m *member) commitWait(now time.Duration) time.Duration {
+	since := max(m.currentAsOf, m.reign.began)
+	if len(m.reign.proposals) > 0 {
+		since = min(since, m.reign.proposals[0].at)
+	}
+	return now - since
+}
