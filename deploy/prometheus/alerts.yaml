@@ -117,6 +117,14 @@ groups:
           summary: "{{ $labels.instance }} in {{ $labels.site }} does not answer."
           runbook: docs/runbook.md#freshetnodedown
 
+      - alert: FreshetNodeSick
+        expr: max by (site) (freshet_sick_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes in {{ $labels.site }} have found an origin node or a relay sick. Status names it."
+          runbook: docs/runbook.md#freshetnodesick
+
       - alert: FreshetNodeTrouble
         expr: count by (site, job) (freshet_trouble == 1)
         for: 5m

@@ -221,6 +221,22 @@ tests:
               summary: "Rows in training had silently gone wrong, and were put right."
               runbook: docs/runbook.md#freshetrowsmended
 
+  - name: a node is sick, and its site knows
+    interval: 1m
+    input_series:
+      - {series: 'freshet_sick_nodes{site="training", instance="o1"}', values: 0 1x5}
+      - {series: 'freshet_sick_nodes{site="training", instance="o2"}', values: 0 1x5}
+      - {series: 'freshet_sick_nodes{site="eu", instance="r1"}', values: 0x6}
+    alert_rule_test:
+      - {alertname: FreshetNodeSick, eval_time: 2m}
+      - alertname: FreshetNodeSick
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training}
+            exp_annotations:
+              summary: "Nodes in training have found an origin node or a relay sick. Status names it."
+              runbook: docs/runbook.md#freshetnodesick
+
   - name: two senders together pass a budget; a full link whose budget is lowered does not
     interval: 1m
     input_series:

@@ -19,7 +19,7 @@ import (
 // newMonitor registers the operator's calls and the gauges of health with the port.
 func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
 	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
-	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble}
+	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble, Sicknesses: o.checkup.sicknesses}
 	tables := newTableReporter(o)
 	monitor := status.NewOrigin(node,
 		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Tables: tables.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)

@@ -82,6 +82,7 @@ type origin struct {
 	intake   *intake
 	steering *steering
 	metrics  *metrics
+	checkup  *checkup
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 }
@@ -145,6 +146,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.steering = newSteering(o)
+	o.checkup = newCheckup(o)
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
 	o.terms.Store(new(map[uint32]uint64))
@@ -221,6 +223,7 @@ func (o *origin) tick(ctx context.Context) error {
 		var err error
 		o.groups.do(func(node *group.Node, now time.Duration) {
 			node.Tick(now)
+			o.checkup.tick(now, node)
 			leased, until = node.Leases(now)
 			if slices.Contains(leased, 0) {
 				o.replica.Witness.VoteUntil(now, until)

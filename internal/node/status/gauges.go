@@ -29,6 +29,7 @@ func (n Node) Gauges(target, bound time.Duration, ready func() error) []promethe
 	return []prometheus.Collector{
 		gaugeOf("ready", "1 if the node is ready. If not, /readyz says why.", nil, func() float64 { return oneIf(ready() == nil) }),
 		gaugeOf("trouble", "1 if the node cannot write its disk, cannot follow its configuration, or has lately evicted a client.", nil, func() float64 { return oneIf(n.Trouble() != nil) }),
+		gaugeOf("sick_nodes", "How many nodes this one knows to be sick. Status names them.", nil, func() float64 { return float64(len(n.sicknesses())) }),
 		gaugeOf("staleness_target_seconds", "Rows are scheduled to arrive within this.", nil, target.Seconds),
 		gaugeOf("staleness_bound_seconds", "Hosts refuse rather than serve older rows; 0 if they never do.", nil, bound.Seconds),
 	}

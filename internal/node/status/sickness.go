@@ -7,6 +7,13 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
+func (n Node) sicknesses() []*report.Sickness {
+	if n.Sicknesses == nil {
+		return nil
+	}
+	return n.Sicknesses()
+}
+
 // warnOfSickNodes gives one warning for each node that some sender has found sick.
 // A node need not report that itself, since its own reports may be what does not get through.
 func (m *merger) warnOfSickNodes() {

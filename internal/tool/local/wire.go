@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // wire carries one region's connections to one origin node, so that they can
@@ -20,6 +21,8 @@ type wire struct {
 	origin   *Process
 	// carried counts the bytes from the origin node to the region.
 	carried counter
+	// limit is the most bytes a second that each connection carries that way, or zero.
+	limit atomic.Int64
 
 	mu    sync.Mutex
 	whole context.Context // ends at a cut, and its connections with it
@@ -31,6 +34,21 @@ type counter struct{ atomic.Int64 }
 func (c *counter) Write(p []byte) (int, error) {
 	c.Add(int64(len(p)))
 	return len(p), nil
+}
+
+// slowReader reads at most limit bytes a second, unless that is zero.
+type slowReader struct {
+	io.Reader
+	limit *atomic.Int64
+}
+
+func (r slowReader) Read(p []byte) (int, error) {
+	const readsPerSecond = 10
+	if limit := int(r.limit.Load()); limit > 0 {
+		time.Sleep(time.Second / readsPerSecond)
+		p = p[:min(len(p), limit/readsPerSecond+1)]
+	}
+	return r.Reader.Read(p)
 }
 
 func newWire(origin *Process) (*wire, error) {
@@ -68,7 +86,7 @@ func (w *wire) carry(ctx context.Context, near net.Conn) {
 	defer far.Close()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	go func() { _, _ = io.Copy(near, io.TeeReader(far, &w.carried)); end() }()
+	go func() { _, _ = io.Copy(near, io.TeeReader(slowReader{far, &w.limit}, &w.carried)); end() }()
 	go func() { _, _ = io.Copy(far, near); end() }()
 	<-ctx.Done()
 }
@@ -93,6 +111,15 @@ func (c *Cluster) SetCut(region string, origins []*Process, cut bool) {
 	for _, w := range c.wires[region] {
 		if slices.Contains(origins, w.origin) {
 			w.setCut(cut)
+		}
+	}
+}
+
+// SetSlow limits each connection from some origin nodes to a region, or with zero lifts the limit. The plan must be Cuttable.
+func (c *Cluster) SetSlow(region string, origins []*Process, bytesPerSecond int64) {
+	for _, w := range c.wires[region] {
+		if slices.Contains(origins, w.origin) {
+			w.limit.Store(bytesPerSecond)
 		}
 	}
 }

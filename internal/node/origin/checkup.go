@@ -1,0 +1,56 @@
+package origin
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// checkup joins package fitness to the node's groups and links.
+//
+// It runs in the loop that sends Raft's heartbeats. So a node that is too
+// sick to judge itself also falls silent, and loses its groups as a dead one does.
+type checkup struct {
+	origin   *origin
+	recorder fitness.Recorder
+	judge    *fitness.Judge
+	// reports has the latest of every origin node, this one included, by name.
+	reports atomic.Pointer[map[string]*fitness.Report]
+}
+
+func newCheckup(o *origin) *checkup {
+	c := &checkup{origin: o, judge: fitness.NewJudge(o.watcher.Current().Staleness.Target, o.log)}
+	c.reports.Store(new(map[string]*fitness.Report))
+	return c
+}
+
+func (c *checkup) tick(now time.Duration, node *group.Node) {
+	c.recorder.Add(now, node.Sample(now))
+	if !c.recorder.Due() {
+		return
+	}
+	cluster, exchange := c.origin.watcher.Current(), c.origin.exchange
+	vitals := c.recorder.Take(exchange.TakeProgress(), cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	reports := node.FitnessOfOthers(now)
+	own := c.judge.Step(now, vitals, reports)
+	node.SetFitness(own)
+	exchange.SetProbing(fitness.ShouldProbe(own, reports))
+	reports[c.origin.self.Name] = own
+	c.reports.Store(&reports)
+}
+
+// sicknesses lists the origin nodes that say that they are sick, or are on trial after that.
+func (c *checkup) sicknesses() (all []*report.Sickness) {
+	reports := *c.reports.Load()
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		if said := reports[name]; said.State != fitness.Healthy {
+			all = append(all, &report.Sickness{Node: name, Evidence: said.Describe()})
+		}
+	}
+	return all
+}
