@@ -22,7 +22,7 @@ func (w *world) rawFeeds() (count int) {
 		}
 		for _, held := range relay.replica.Status(w.clock(relay)).Copies {
 			for _, feed := range held.Feeds {
-				if feed.Site == relay.Site && !feed.Forwarding {
+				if feed.Raw {
 					count++
 				}
 			}

@@ -9,14 +9,14 @@ import (
 
 // A receiver in the same site that has caught up holds the same rows as its sender, and so the same
 // bases. It can decode the very blocks that its sender decodes. So its session forwards those, byte
-// for byte, from the partition's log (blocklog.go), and its feed records nothing but dense layers.
+// for byte, from the partition's log (blocklog.go), and its feed records only what is in no block:
+// dense layers, rows from a refill, and rows that a comparison finds to be lacking.
 //
 //	                the backlog is empty
 //	  catchingUp  ───────────────────────►  forwarding
 //	  (raw rows)  ◄───────────────────────  (logged blocks)
 //	                the receiver cannot decode a block,
-//	                or falls off the end of the log,
-//	                or lacks a row that is in no block
+//	                or falls off the end of the log
 //
 // That the receiver has the same bases is only a guess: it may have a second sender, or rows that
 // the comparison has yet to reach. A wrong guess fails the block's checksum, and does no harm,
@@ -49,8 +49,8 @@ type cursor struct {
 	drainedAt, restoredAt uint64
 }
 
-// A session that stops forwarding waits before it tries again, and twice as long each
-// time. So a receiver that cannot decode the blocks costs little more than raw rows do.
+// A session that stops forwarding waits before it tries again. The wait doubles after a run that was shorter than the
+// wait before it, and otherwise halves. So a receiver that cannot decode the blocks costs little more than raw rows do.
 const (
 	shortestBackoff = 50 * time.Millisecond
 	longestBackoff  = 5 * time.Second
@@ -65,13 +65,10 @@ func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed
 // lacksRows reports whether the backlog has anything but dense layers.
 func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > len(f.layers) }
 
-// chooseForwarding starts or stops forwarding, as the backlog requires.
+// chooseForwarding begins a run of forwarding, if the receiver has caught up.
 func (s *Sender) chooseForwarding(now time.Duration) {
 	f := s.feed
-	switch {
-	case s.forwarding == forwarding && f.lacksRows():
-		s.stopForwarding(now) // any block may need one of those rows as a base
-	case s.forwarding == catchingUp && !f.lacksRows() && s.checks == nil && now >= s.retryAt:
+	if s.forwarding == catchingUp && !f.lacksRows() && s.checks == nil && now >= s.retryAt {
 		log := &f.partition.log
 		s.forwarding = forwarding
 		s.cursor = cursor{began: log.end(), beganAt: now, unacknowledged: log.end(), next: log.end()}
@@ -87,10 +84,11 @@ func (s *Sender) stopForwarding(now time.Duration) {
 			s.feed.recordBlock(now, block)
 		}
 	}
-	if now-s.cursor.beganAt > longestBackoff {
-		s.backoff = 0
+	if now-s.cursor.beganAt > s.backoff {
+		s.backoff = max(s.backoff/2, shortestBackoff)
+	} else {
+		s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
 	}
-	s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
 	s.forwarding, s.retryAt = catchingUp, now+s.backoff
 	log.removeReader(s)
 }

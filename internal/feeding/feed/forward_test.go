@@ -278,6 +278,7 @@ func TestAReceiverWithTwoSendersWastesLittle(t *testing.T) {
 	runs := map[uint64]bool{}
 	for range rounds {
 		r.now += shortestBackoff
+		second.turn() // a ping
 		r.publish()
 		sibling.drain()
 		first.drain()
@@ -359,7 +360,9 @@ func TestRowsAndLayersThatComeInNoBlockArriveToo(t *testing.T) {
 	r.publish()
 	host.expectOnlyForwarded()
 	r.relay.Merge(r.relay.Rows.Table(deltaTable), row.Row{Key: 1, Version: r.version + 1, Value: make([]byte, deltaTable.Width())}, Arrival{})
-	host.drain()
+	if host.drain(); !host.sender.Forwarding() {
+		t.Error("one raw row has ended the forwarding")
+	}
 }
 
 func TestAReceiptForBlocksThatWereNotSentEndsTheSession(t *testing.T) {

@@ -190,7 +190,8 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	if s.forwarding == forwarding {
 		out = s.appendBlocks(pace, out)
 	}
-	// Digests take the receiver to hold every logged block, so they come after the last of those.
+	// All else comes after the last logged block. Digests take the receiver to hold
+	// that, and a raw row has its newest value, which is no base for an older block.
 	if s.hasBlocksToSend() {
 		return out
 	}
@@ -202,9 +203,6 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	}
 	if message := s.continueAudit(now, pace); message != nil {
 		return append(out, message)
-	}
-	if s.forwarding == forwarding {
-		return out
 	}
 	out = s.appendRows(now, pace, scratch, out)
 	s.chooseForwarding(now) // before the next block arrives, and is recorded

@@ -47,8 +47,8 @@ type FeedStatus struct {
 	OverdueRows int
 	// Comparing: the session is still finding out what the receiver lacks.
 	Comparing, Auditing bool
-	// Forwarding: the receiver is sent the coded blocks that this copy receives, and not raw rows.
-	Forwarding bool
+	// Raw: the receiver is in this site, and is sent raw rows in place of the coded blocks that this copy receives.
+	Raw bool
 }
 
 // PeerStatus is one connection.
@@ -90,7 +90,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		each := feedStatus(out.Peer.Remote.Site, out.Sender.Feed())
 		each.Receiver, each.Comparing, each.Auditing = out.Peer.Remote.Name, out.Sender.Comparing(), out.Sender.Auditing()
 		each.BacklogRows, each.BacklogBytes = out.Sender.Backlog()
-		each.Forwarding = out.Sender.Forwarding()
+		each.Raw = out.Peer.Local() && !out.Sender.Forwarding()
 		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
 		status.Feeds = append(status.Feeds, each)
 	}

@@ -23,6 +23,7 @@ var (
 	partitionsMetric = metric("partitions", "Partitions held.")
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
 	auditsMetric     = metric("audits_total", "Audits of this node's copies that have finished.")
+	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that send raw rows, and do not yet forward coded blocks.")
 	mendedMetric     = metric("rows_mended_total", "Rows that had silently diverged, and were put right.")
 
 	backlogRowsMetric  = metric("backlog_rows", "Rows that this node has yet to send to a site.", "to")
@@ -43,7 +44,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
-		feedsMetric, feedsLimitMetric, spilledMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric, rawFeedsMetric,
 	} {
 		out <- description
 	}
@@ -56,7 +57,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	var total replica.CopyStatus
-	var age, notReady float64
+	var age, notReady, rawFeeds float64
 	for _, held := range state.Copies {
 		total.Rows += held.Rows
 		total.Tombstones += held.Tombstones
@@ -66,6 +67,11 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		age = max(age, seconds(held.Age))
 		if held.NotReady != nil {
 			notReady++
+		}
+		for _, feed := range held.Feeds {
+			if feed.Raw {
+				rawFeeds++
+			}
 		}
 	}
 	gauge(rowsMetric, float64(total.Rows))
@@ -77,6 +83,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge(ageMetric, age)
 	gauge(partitionsMetric, float64(len(state.Copies)))
 	gauge(notReadyMetric, notReady)
+	gauge(rawFeedsMetric, rawFeeds)
 	out <- prometheus.MustNewConstMetric(auditsMetric, prometheus.CounterValue, float64(total.Audits))
 	out <- prometheus.MustNewConstMetric(mendedMetric, prometheus.CounterValue, float64(total.Mended))
 	for site, backlog := range backlogs(state.Copies) {
