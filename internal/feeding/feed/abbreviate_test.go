@@ -88,7 +88,7 @@ func TestATableNumberOutOfTurnEndsTheSession(t *testing.T) {
 		"given twice":   first,
 		"a second name": {Table: uint64(deltaTable), TableNumber: 2, Block: block},
 	} {
-		receiver, context := Receiver{partition: newDeltaPair(t).to, started: true}, Context{Decoder: new(coding.Decoder)}
+		receiver, context := Receiver{partition: newDeltaPair(t).to, state: Streaming}, Context{Decoder: new(coding.Decoder)}
 		if err := receiver.applyRows(context, first); err != nil {
 			t.Fatal(err)
 		}

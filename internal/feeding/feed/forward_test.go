@@ -160,7 +160,7 @@ func (h *hop) settle() {
 
 // forgetBeingLevel makes a session like one whose comparison has only just ended.
 func (h *hop) forgetBeingLevel() {
-	h.sender.drained, h.sender.restored = false, false
+	h.sender.state, h.sender.restored = Streaming, false
 	h.sender.cursor.drainedAt, h.sender.cursor.restoredAt = 0, 0
 }
 
@@ -319,8 +319,8 @@ func TestAReceiverThatIsAlwaysBehindIsStillToldOfProgress(t *testing.T) {
 			host.turn()
 		}
 	}
-	if !host.sender.Forwarding() || host.to.Rows.Frontier < r.version-1 || !host.receiver.Drained || !host.receiver.Restored {
-		t.Errorf("its frontier is %d of %d, drained %v, restored %v", host.to.Rows.Frontier, r.version, host.receiver.Drained, host.receiver.Restored)
+	if !host.sender.Forwarding() || host.to.Rows.Frontier < r.version-1 || host.receiver.State() != CaughtUp || !host.receiver.Restored {
+		t.Errorf("its frontier is %d of %d, the session is %v, restored %v", host.to.Rows.Frontier, r.version, host.receiver.State(), host.receiver.Restored)
 	}
 }
 

@@ -19,15 +19,14 @@ import (
 type Receiver struct {
 	// SenderFrontier is a version that the sender's frontier has reached.
 	SenderFrontier row.Version
-	// Drained and Restored are those of the last Progress.
-	Drained, Restored bool
-	// Compared says that a Progress has come, and so that the opening comparison is over.
-	Compared bool
+	// Restored says that the session has caught up at a moment when its sender was restored: when
+	// that held all that it may ever have fed to anyone, in this life or an earlier one.
+	Restored bool
 	// SenderTables is what the sender holds, if it awaits checks.
 	SenderTables []*wire.TableSize
 
 	partition *Partition
-	started   bool
+	state     State
 	// tables is how many tables the subscription named.
 	tables int
 	// horizon and restamped are the sender's, when the session began.
@@ -66,21 +65,18 @@ func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
 	return &Receiver{partition: p, tables: len(request.Tables), promised: p.Rows.Frontier}, request
 }
 
-// Started reports whether the sender has accepted the session.
-func (r *Receiver) Started() bool { return r.started }
-
 // Shuns reports whether other must not run beside r.
 //
 // A sender that has dropped tombstones that we lack deletes by absence, in its
 // opening comparison. Until our frontier passes those tombstones, a sender
 // that is behind them could bring such a row back, with nothing left to delete it.
 func (r *Receiver) Shuns(other *Receiver) bool {
-	return other.started && r.partition.Rows.Frontier < r.horizon && other.SenderFrontier < r.horizon
+	return other.state != Opening && r.partition.Rows.Frontier < r.horizon && other.SenderFrontier < r.horizon
 }
 
 // Handle applies a message from the sender, and returns the reply, if any.
 func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differences, error) {
-	if start := message.GetStart(); start != nil || !r.started {
+	if start := message.GetStart(); start != nil || r.state == Opening {
 		return nil, r.start(start)
 	}
 	switch body := message.Body.(type) {
@@ -107,7 +103,7 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 }
 
 func (r *Receiver) start(start *wire.Start) error {
-	if start == nil || r.started || start.Horizon > start.Frontier || start.Restamped > start.Horizon {
+	if start == nil || r.state != Opening || start.Horizon > start.Frontier || start.Restamped > start.Horizon {
 		return errMalformed
 	}
 	for _, drop := range start.Drops {
@@ -115,7 +111,8 @@ func (r *Receiver) start(start *wire.Start) error {
 			return err
 		}
 	}
-	r.started, r.SenderFrontier, r.horizon = true, row.Version(start.Frontier), row.Version(start.Horizon)
+	r.followStart(start)
+	r.SenderFrontier, r.horizon = row.Version(start.Frontier), row.Version(start.Horizon)
 	r.telling, r.restamped, r.SenderTables = start.WantsHistory, row.Version(start.Restamped), start.Sizes
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
@@ -224,7 +221,8 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	if len(progress.MarkVersions) != len(progress.MarkAgesMs) {
 		return errMalformed
 	}
-	r.promised, r.Drained, r.Restored, r.Compared = to, progress.Drained, progress.Restored, true
+	r.promised = to
+	r.followProgress(progress)
 	if to > from {
 		r.SenderFrontier = max(r.SenderFrontier, to)
 	}

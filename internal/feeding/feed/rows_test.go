@@ -188,7 +188,7 @@ func TestABlockWithBasesMustPassBothHalvesOfItsChecksum(t *testing.T) {
 	p.session(1)
 	p.train(p.from, 0, 2, 0.001)
 	message := p.feed.sender.Next(0, Pace{Bytes: 1 << 10, BytesPerSecond: math.Inf(1)}, new(Scratch), nil)[0]
-	rows, receiver := message.GetRows(), Receiver{partition: p.to, started: true, numbered: numberedTables{uint64(deltaTable)}}
+	rows, receiver := message.GetRows(), Receiver{partition: p.to, state: Streaming, numbered: numberedTables{uint64(deltaTable)}}
 	if rows.UpperSum == 0 {
 		t.Fatal("the block came with only half of its checksum")
 	}

@@ -15,11 +15,12 @@ import (
 // Sender is the sending end of a session. The connection pulls messages from
 // it, so a row is chosen, and its value read, only when it can leave.
 type Sender struct {
-	feed *Feed
+	feed  *Feed
+	state State
 	// outbox goes before all else, and so before any Progress that covers it.
 	outbox []*wire.Message
-	// checks is not nil while the receiver has rows to check, which comes first of all; see vouch.go.
-	checks *vouch.Hasher
+	// hasher sums the rows that the receiver asks about while the session is Checking.
+	hasher *vouch.Hasher
 	// opening is the comparison that begins the session. No Progress is sent until it is done.
 	opening *comparison
 	audit   audit
@@ -36,8 +37,9 @@ type Sender struct {
 	// marksSent is the time of the last mark that the receiver has.
 	marksSent time.Duration
 	// sent counts the messages that carry rows, apart from forwarded blocks.
-	sent              uint64
-	drained, restored bool
+	sent uint64
+	// restored says that the receiver has caught up at a moment when this copy was restored; see Progress.
+	restored bool
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
@@ -83,7 +85,11 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
-	f.sender.awaitChecks(request, start)
+	if hasher := f.awaitChecks(request, start); hasher != nil {
+		f.sender.becomeChecking(hasher)
+	} else {
+		f.sender.becomeComparing()
+	}
 	if f.delta && request.KnowsAbbreviations {
 		f.sender.numbers = tableNumbers{}
 	}
@@ -109,7 +115,7 @@ func (s *Sender) Close() {
 }
 
 // Comparing reports whether the session is still finding out what the receiver lacks.
-func (s *Sender) Comparing() bool { return s.checks != nil || !s.opening.done() }
+func (s *Sender) Comparing() bool { return s.state < Streaming }
 
 // Outrun reports whether tombstones that the receiver needs were lost since
 // the session began. Only a new session can make up for them.
@@ -138,6 +144,7 @@ func (s *Sender) HandleDifferences(now time.Duration, reply *wire.Differences) e
 		return err
 	}
 	s.queueFindings(table.ID(), found)
+	s.becomeStreamingIfCompared()
 	// A frontier passes an override in one step. Until the last waiting row has gone it stands still, and grows old.
 	if current == s.opening && current.done() && s.promised < s.feed.partition.Rows.Restamped {
 		s.Hurry(now)
@@ -195,7 +202,7 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	if s.hasBlocksToSend() {
 		return out
 	}
-	if s.checks == nil && s.opening.canAsk() {
+	if s.state == Comparing && s.opening.canAsk() {
 		out = append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
 	}
 	if s.holdsBack() {
@@ -220,14 +227,15 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 	if s.Comparing() || len(s.outbox) > 0 {
 		return nil
 	}
-	drained, restored := s.wasLevel(restored)
-	s.drained, s.restored = s.drained || drained, s.restored || restored
+	if caughtUp, restored := s.wasLevel(restored); caughtUp {
+		s.becomeCaughtUp(restored)
+	}
 	from := s.promised
 	s.promised = max(from, s.frontier())
 	s.awaitsReceipt = s.promised < s.feed.Frontier()
 	progress := &wire.Progress{
 		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
-		Drained: s.drained, Restored: s.restored,
+		Drained: s.state == CaughtUp, Restored: s.restored,
 	}
 	previous := from
 	for _, mark := range s.feed.partition.Timeline.After(s.marksSent) {
@@ -255,9 +263,9 @@ func (s *Sender) HasNews(restored bool) bool {
 	if s.awaitsReceipt && s.frontier() > s.promised {
 		return true
 	}
-	if s.drained && (s.restored || !restored) {
+	if s.state == CaughtUp && (s.restored || !restored) {
 		return false
 	}
 	drained, restored := s.wasLevel(restored)
-	return drained && !s.drained || restored && !s.restored
+	return drained && s.state != CaughtUp || restored && !s.restored
 }

@@ -12,35 +12,36 @@ import (
 // A session may begin with checks (package vouch), ahead of its opening comparison. It does if the
 // receiver has rows from a host and so sends a secret, or if its frontier is from before an override.
 
-// awaitChecks holds the opening comparison back if the receiver has rows to check, and says so in start.
-func (s *Sender) awaitChecks(request *wire.Subscribe, start *wire.Start) {
-	rows := s.feed.partition.Rows
+// awaitChecks says in start whether the receiver has rows to check. If so it returns the hasher for them, and otherwise nil.
+func (f *Feed) awaitChecks(request *wire.Subscribe, start *wire.Start) *vouch.Hasher {
+	rows := f.partition.Rows
 	start.Restamped = uint64(rows.Restamped)
 	// Only a feed to another site spends anything on a secret, so a host cannot ask that of its relay.
-	refilling := len(request.CheckSecret) > 0 && !s.feed.eager
-	if !refilling && !(request.CanCheck && row.Version(request.Frontier) < rows.Restamped) {
-		return
-	}
-	s.checks = vouch.NewHasher(nil)
-	if refilling {
-		s.checks = vouch.NewHasher(request.CheckSecret)
+	refilling := len(request.CheckSecret) > 0 && !f.eager
+	precedesOverride := request.CanCheck && row.Version(request.Frontier) < rows.Restamped
+	if !refilling && !precedesOverride {
+		return nil
 	}
 	start.AwaitsChecks = true
 	for _, table := range rows.Tables() {
 		start.Sizes = append(start.Sizes, &wire.TableSize{Table: uint64(table.ID()), Rows: uint64(table.Len()), Bytes: uint64(table.Bytes())})
 	}
+	if refilling {
+		return vouch.NewHasher(request.CheckSecret)
+	}
+	return vouch.NewHasher(nil)
 }
 
 // HandleCheck answers one of the receiver's checks. The last gets no answer, and lets the comparison begin.
 func (s *Sender) HandleCheck(check *wire.Check) (*wire.Checked, error) {
-	if s.checks == nil {
+	if s.state != Checking {
 		return nil, errMalformed
 	}
 	if check.Last {
-		s.checks = nil
+		s.becomeComparing()
 		return nil, nil
 	}
-	return vouch.Answer(check, s.checks, func(keys row.Range) iter.Seq2[row.Row, row.Row] {
+	return vouch.Answer(check, s.hasher, func(keys row.Range) iter.Seq2[row.Row, row.Row] {
 		return s.feed.states(row.Table(check.Table), keys)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
@@ -120,7 +121,7 @@ func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, relief s
 		c.lastAge, c.ageAt = age, now
 	}
 	// A move would begin the comparison again, so one that took longer than a diversion would never end.
-	comparing := current != nil && current.Receiver.Started() && !current.Receiver.Compared
+	comparing := current != nil && current.Receiver.State() > feed.Opening && current.Receiver.State() < feed.Streaming
 	if comparing {
 		c.divertedEnd = now + divertFor.of(target)
 	}

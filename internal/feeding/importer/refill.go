@@ -178,7 +178,7 @@ func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, mess
 	if f == nil || f.Peer != host || f.Number != message.Session {
 		return
 	}
-	if err := f.take(context, message, in.Receiver); err != nil || f.receiver.Drained {
+	if err := f.take(context, message, in.Receiver); err != nil || f.receiver.State() == feed.CaughtUp {
 		c.endFetch(context.Now, in, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
@@ -59,8 +60,8 @@ func (c *relayCopy) subscribeToSibling(now time.Duration, peers []*replica.Peer)
 // One that was cut off must be level with its sibling before it takes over from it, as
 // after a start. Or the sender would drop its bases, and send again what the region has.
 func (c *relayCopy) fillingLocally(now time.Duration, current *replica.Inbound) bool {
-	fed := current != nil && current.Receiver.Started()
-	if !fed && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return c.isOurRelay(in.Peer) && !in.Receiver.Drained }) {
+	fed := current != nil && current.Receiver.State() != feed.Opening
+	if !fed && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return c.isOurRelay(in.Peer) && in.Receiver.State() != feed.CaughtUp }) {
 		return true
 	}
 	if c.Restored() {
@@ -75,7 +76,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	current := c.RemoteInbound()
 	view := route.View{
 		Age: c.roughAge(now), Source: c.route.Current(), Stalling: c.stalling, Diverted: c.divertedTo,
-		CatchingUp: c.importing && (current == nil || !current.Receiver.Drained),
+		CatchingUp: c.importing && (current == nil || current.Receiver.State() != feed.CaughtUp),
 	}
 	for _, peer := range peers {
 		if offers(peer) {

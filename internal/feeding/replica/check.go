@@ -64,7 +64,7 @@ func (c *Copy) ContinueChecks(now time.Duration, in *Inbound) {
 			in.ownRowsChecked = true
 			c.BeginChecks(in, in.Receiver.RestampedRows())
 		default:
-			in.Post(&wire.Message{Body: &wire.Message_Check{Check: &wire.Check{Last: true}}})
+			in.Post(&wire.Message{Body: &wire.Message_Check{Check: in.Receiver.LastCheck()}})
 			return
 		}
 	}

@@ -187,7 +187,7 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 // dropMisled follows a change that one session made to the rows. Another site codes against what it
 // believes us to hold, and saw nothing of that change, so its session ends before its next block is read.
 func (c *Copy) dropMisled(writer *Inbound) {
-	if in := c.RemoteInbound(); in != nil && in != writer && in.Receiver.Started() {
+	if in := c.RemoteInbound(); in != nil && in != writer && in.Receiver.State() != feed.Opening {
 		c.Log.Info("beginning a feed again, since another sender has changed rows", "from", in.Peer.Remote.Name, "other", writer.Peer.Remote.Name)
 		c.Unsubscribe(in)
 	}

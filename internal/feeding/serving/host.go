@@ -86,7 +86,7 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 	// Until it is restored, a host needs the word of every relay that may have fed it.
 	served := c.Restored() && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool {
 		alive := in.Peer.Silence(now) <= pingsOfSilence*mux.PingEvery(c.Options.Target)
-		return alive && in.Receiver.Drained && in.Peer.Offered().Imports(c.ID)
+		return alive && in.Receiver.State() == feed.CaughtUp && in.Peer.Offered().Imports(c.ID)
 	})
 	for _, peer := range peers {
 		if !c.isOurRelay(peer) {
@@ -126,7 +126,7 @@ func (c *hostCopy) HandleDamage(now time.Duration) {
 // origin leaves cold rows until their deadlines. So the host asks for them now, by way of the relay
 // that imports. That changes the order of rows and nothing else.
 func (c *hostCopy) hurryIfBlocked(now time.Duration) {
-	receiving := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return !in.Receiver.Drained })
+	receiving := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.State() != feed.CaughtUp })
 	blocked := c.blocked.Follow(now, len(c.Inbound) > 0 && !receiving, hurryAfter)
 	if !blocked || c.Restored() {
 		return
