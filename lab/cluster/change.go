@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -29,15 +30,37 @@ func (c *Cluster) Change(joining, leaving []*Node) error {
 	return c.writeLocked()
 }
 
-// AwaitRelays returns once status counts as many relays in a region as the file lists, and all of them report.
+// AwaitRelays returns once status has all the relays that the file lists for a region up, and no change under way there.
 func (c *Cluster) AwaitRelays(ctx context.Context, region string) error {
 	listed := uint32(len(c.Addresses(scenario.Relay, region)))
 	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
 		for _, seen := range status.Regions {
-			if seen.Name == region && (seen.Relays != listed || seen.RelaysUp != listed) {
-				return fmt.Errorf("status has %d relays in %s and %d of them up, but the file lists %d", seen.Relays, region, seen.RelaysUp, listed)
+			if seen.Name == region && seen.RelaysUp < listed {
+				return fmt.Errorf("status has %d relays up in %s, but the file lists %d", seen.RelaysUp, region, listed)
 			}
+		}
+		if warning := find(status, "relays_changing", region); warning != nil {
+			return errors.New(warning.Text)
 		}
 		return nil
 	})
+}
+
+// AwaitUnlisted returns once status says that a relay which was taken out of the file may be stopped.
+func (c *Cluster) AwaitUnlisted(ctx context.Context, relay *Node) error {
+	return c.await(ctx, func(status *freshetv1.StatusResponse) error {
+		if find(status, "relay_unlisted", relay.Name) == nil {
+			return fmt.Errorf("status does not say that %s may be stopped: its warnings are %v", relay.Name, status.Warnings)
+		}
+		return nil
+	})
+}
+
+func find(status *freshetv1.StatusResponse, code, subject string) *freshetv1.Warning {
+	for _, warning := range status.Warnings {
+		if warning.Code == code && warning.Subject == subject {
+			return warning
+		}
+	}
+	return nil
 }

@@ -145,7 +145,7 @@ func (c Config) sections() section {
 	return section{
 		"cluster":    "lab",
 		"groups":     groups,
-		"partitions": 4 * groups,
+		"partitions": cmp.Or(setting.Partitions, 4*groups),
 		"staleness":  staleness,
 		"feeds":      c.feeds(),
 		"tables":     c.Tables,

@@ -63,33 +63,6 @@ func (d *director) join(ctx context.Context, nodes, dead []*cluster.Node) error 
 		if err := node.AwaitReady(ctx, d.clients[node.Site]); err != nil {
 			return err
 		}
-	}
-	return d.awaitRelays(ctx, nodes)
-}
-
-// leave stops plain hosts, takes relays out of the file, and stops those once that is in force.
-func (d *director) leave(ctx context.Context, nodes []*cluster.Node) error {
-	for _, node := range nodes {
-		d.traffic.RemoveHost(node.Name)
-		if node.Role == scenario.Host {
-			d.stopForGood(node)
-		}
-	}
-	if err := d.cluster.Change(nil, nodes); err != nil {
-		return err
-	}
-	if err := d.awaitRelays(ctx, nodes); err != nil {
-		return err
-	}
-	for _, node := range nodes {
-		d.stopForGood(node)
-	}
-	return nil
-}
-
-// awaitRelays waits in the regions of some nodes.
-func (d *director) awaitRelays(ctx context.Context, nodes []*cluster.Node) error {
-	for _, node := range nodes {
 		if err := d.cluster.AwaitRelays(ctx, node.Site); err != nil {
 			return err
 		}
@@ -97,7 +70,31 @@ func (d *director) awaitRelays(ctx context.Context, nodes []*cluster.Node) error
 	return nil
 }
 
+// leave stops plain hosts, takes relays out of the file, and stops each once status allows it.
+func (d *director) leave(ctx context.Context, nodes []*cluster.Node) error {
+	var relays []*cluster.Node
+	for _, node := range nodes {
+		if node.Role == scenario.Relay {
+			d.traffic.RemoveHost(node.Name) // one that is no longer listed may refuse
+			relays = append(relays, node)
+		} else {
+			d.stopForGood(node)
+		}
+	}
+	if err := d.cluster.Change(nil, nodes); err != nil {
+		return err
+	}
+	for _, relay := range relays {
+		if err := d.cluster.AwaitUnlisted(ctx, relay); err != nil {
+			return err
+		}
+		d.stopForGood(relay)
+	}
+	return nil
+}
+
 func (d *director) stopForGood(node *cluster.Node) {
+	d.traffic.RemoveHost(node.Name)
 	if err := node.Stop(); err != nil {
 		d.violate(crashed, "%s hung: %v", node.Name, err)
 	}
