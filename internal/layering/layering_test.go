@@ -5,6 +5,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path"
@@ -120,6 +121,21 @@ func unrepeatable(node ast.Node) string {
 		}
 	}
 	return ""
+}
+
+// What differs between an origin node, a relay and a host belongs in that role's replica.Policy.
+func TestFeedingNeverAsksWhichRoleItIsIn(t *testing.T) {
+	eachFile(t, "internal/feeding", func(name string, file *ast.File) {
+		for node := range ast.Preorder(file) {
+			selector, isSelector := node.(*ast.SelectorExpr)
+			if isSelector && strings.HasSuffix(strings.ToLower(types.ExprString(selector)), "self.role") {
+				t.Errorf("%s asks for its own node's role", name)
+			}
+		}
+	})
+	roles := []string{module + "internal/feeding/exporter", module + "internal/feeding/importer", module + "internal/feeding/serving"}
+	forbidImports(t, "internal/feeding/share", "it serves more than one role", roles...)
+	forbidImports(t, "internal/feeding/exporter", "an origin node is no part of a region", roles[1:]...)
 }
 
 func TestTheArchitectureShowsEveryPackage(t *testing.T) {

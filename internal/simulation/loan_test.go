@@ -20,15 +20,15 @@ type witness struct {
 	until  time.Duration
 }
 
-func (w *world) inherits() map[string]string {
+func (w *world) lenders() map[string]string {
 	if !w.mesh {
 		return nil
 	}
-	inherits := map[string]string{}
+	lenders := map[string]string{}
 	for _, region := range w.regions {
-		inherits[region+"-relay-0"], inherits[region+"-relay-1"] = region+"-relay-1", region+"-relay-0"
+		lenders[region+"-relay-0"], lenders[region+"-relay-1"] = region+"-relay-1", region+"-relay-0"
 	}
-	return inherits
+	return lenders
 }
 
 // stepLoans fails if a region's relays, paused ones included, may spend more than its budget.
@@ -60,7 +60,7 @@ func (w *world) spendable(relay string) float64 {
 }
 
 func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
-	const owner, heir, outage = "east-relay-0", "east-relay-1", 5 * loan.Term
+	const owner, borrower, outage = "east-relay-0", "east-relay-1", 5 * loan.Term
 	cutFrom := func(w *world, roles ...replica.Role) {
 		for _, other := range w.withRole(roles...) {
 			w.cutFor([2]string{owner, other.Name}, outage)
@@ -75,12 +75,12 @@ func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
 		{"dead", true, func(w *world) { w.stop(w.named(owner)); w.after(outage, func() { w.start(w.named(owner)) }) }},
 		{"isolated", true, func(w *world) { cutFrom(w, replica.Origin, replica.Relay) }},
 		{"cut from the origin", true, func(w *world) { cutFrom(w, replica.Origin) }},
-		{"cut from its sibling", false, func(w *world) { w.cutFor([2]string{owner, heir}, outage) }},
+		{"cut from its sibling", false, func(w *world) { w.cutFor([2]string{owner, borrower}, outage) }},
 	}
 	eachLoaded(t, func(w *world) {
 		expect := func(when string, least, most float64) {
-			if got, all := w.spendable(heir), w.spendable(owner)+w.spendable(heir); w.mesh && (got < least || got > most || all < 0.99) {
-				w.fatalf("%s, the heir may spend %.2f of the budget, and both %.2f", when, got, all)
+			if got, all := w.spendable(borrower), w.spendable(owner)+w.spendable(borrower); w.mesh && (got < least || got > most || all < 0.99) {
+				w.fatalf("%s, the borrower may spend %.2f of the budget, and both %.2f", when, got, all)
 			}
 		}
 		for _, fault := range faults {

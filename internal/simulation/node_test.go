@@ -67,10 +67,10 @@ func (w *world) start(n *node) {
 	}
 	switch n.Role {
 	case replica.Origin:
-		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Inherits: w.inherits()})
+		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders()})
 		n.replica = n.exporter.Node
 	case replica.Relay:
-		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Inherits: w.inherits()})
+		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Lenders: w.lenders()})
 		n.serving = n.importer.Node
 		n.replica = n.serving.Node
 	case replica.Host:

@@ -71,7 +71,8 @@ func (a *account) advance(now time.Duration) {
 		a.entry(a.step()).earned += earned
 		a.balance += earned
 		a.pace = min(a.pace+earned*(1+catchUp), a.rate*burst.Seconds())
-		if a.now = until; until == boundary {
+		a.now = until
+		if until == boundary {
 			oldest := a.entry(a.step())
 			a.balance -= oldest.earned - oldest.spent
 			*oldest = entry{}

@@ -91,7 +91,8 @@ func (l *limit) setBudget(budget float64) {
 // SetShare sets or renews this node's share.
 func (g *Gate) SetShare(now time.Duration, share Share) {
 	g.advance(now)
-	if g.share = share; share.Until <= g.now {
+	g.share = share
+	if share.Until <= g.now {
 		g.share.Fraction = 0
 	}
 	g.applyShare()

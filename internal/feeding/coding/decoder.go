@@ -137,7 +137,8 @@ func (d *Decoder) popValues(t row.Table, body []byte) (rawBytes int, err error) 
 		switch kind {
 		case deleted:
 		case raw:
-			if rawBytes += width; rawBytes > len(body) {
+			rawBytes += width
+			if rawBytes > len(body) {
 				return 0, ErrMalformed
 			}
 			r.Value = body[rawBytes-width : rawBytes : rawBytes]

@@ -102,7 +102,8 @@ func (d *Decoder) popRanges(count int) error {
 	d.second = column.Pop(&d.stack, d.second, count)
 	var leading uint64
 	for i, further := range d.second {
-		if leading += d.first[i]; further > keyBits-stem {
+		leading += d.first[i]
+		if further > keyBits-stem {
 			return ErrMalformed
 		}
 		rest := keyBits - stem - further

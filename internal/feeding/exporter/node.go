@@ -23,8 +23,8 @@ type Options struct {
 	Regions []string
 	// Admit, if set, may refuse a subscription. It is called under the copy's lock.
 	Admit func(now time.Duration, s Subscription) bool
-	// Inherits names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
-	Inherits map[string]string
+	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	Lenders map[string]string
 }
 
 // Node is an origin node's copies and peers.
@@ -37,7 +37,7 @@ type Node struct {
 
 // New returns a node that holds no partition yet.
 func New(options Options) *Node {
-	n := &Node{options: options, Senders: share.NewSenders(options.Self.Site), Witness: share.NewWitness(options.Inherits)}
+	n := &Node{options: options, Senders: share.NewSenders(options.Self.Site), Witness: share.NewWitness(options.Lenders)}
 	n.Node = replica.New(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },

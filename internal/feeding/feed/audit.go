@@ -33,13 +33,15 @@ func (s *Sender) continueAudit(now time.Duration, pace Pace) *wire.Message {
 	a := &s.audit
 	if a.owed > 0 {
 		pause := float64(a.owed) / (auditShare * max(pace.BytesPerSecond, 1))
-		a.owed, a.resumeAt = 0, max(a.resumeAt, now)+time.Duration(pause*float64(time.Second))
+		a.owed = 0
+		a.resumeAt = max(a.resumeAt, now) + time.Duration(pause*float64(time.Second))
 	}
 	if now < a.resumeAt || s.Comparing() {
 		return nil
 	}
 	if a.running == nil && a.wanted {
-		a.wanted, a.running = false, newComparison(s.feed.partition.Rows, scope{above: ^row.Version(0), all: true, values: true})
+		a.wanted = false
+		a.running = newComparison(s.feed.partition.Rows, scope{above: ^row.Version(0), all: true, values: true})
 	}
 	switch {
 	case a.running == nil:

@@ -93,7 +93,8 @@ func (b *bases) release(table uint32, name base) {
 		return
 	}
 	record := b.tables[table].At(uint32(name - 1))
-	if record[0]--; record[0] == 0 {
+	record[0]--
+	if record[0] == 0 {
 		b.tables[table].numbers.release(priority.Ticket(name - 1))
 		b.bytes -= int64(len(record) - 1)
 	}

@@ -81,7 +81,8 @@ func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 		}
 		digests.Prefixes = append(digests.Prefixes, top.next)
 		digests.Sums = append(digests.Sums, c.sum(f, table, row.Range{Bits: bits, Prefix: top.next}))
-		if top.next++; top.next == top.end {
+		top.next++
+		if top.next == top.end {
 			c.todo = c.todo[:len(c.todo)-1]
 		}
 	}
@@ -163,7 +164,7 @@ func answers(reply *wire.Differences, asked *wire.Digests) bool {
 // reconcile walks our rows of a range beside the receiver's, and returns the rest of the listing.
 func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, keys row.Range, listing []holding, found *findings) []holding {
 	onlyTheirs := func() {
-		if f.stranger(table, listing[0]) {
+		if f.noteReceiverOnly(table, listing[0]) {
 			found.gone = append(found.gone, uint64(listing[0].key))
 		}
 		listing = listing[1:]
@@ -197,14 +198,14 @@ func (c *comparison) reconcile(now time.Duration, f *Feed, table *rowset.Table, 
 	return listing
 }
 
-// stranger takes note of a row that only the receiver has. It reports whether that row no longer exists.
-func (f *Feed) stranger(table *rowset.Table, theirs holding) (gone bool) {
+// noteReceiverOnly takes note of a row that only the receiver has. It reports whether that row no longer exists.
+func (f *Feed) noteReceiverOnly(table *rowset.Table, theirs holding) (gone bool) {
 	if theirs.version <= f.partition.Rows.Frontier {
 		return !theirs.deleted
 	}
 	f.noteAhead(rowName{table.Number, theirs.key}, theirs.version)
 	if !theirs.deleted {
-		f.strangers = max(f.strangers, theirs.version)
+		f.unknownKeysUpTo = max(f.unknownKeysUpTo, theirs.version)
 	}
 	return false
 }

@@ -28,7 +28,8 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 		feed.spill.each(table.Number, forget)
 	}
 	p.Changed += max(table.Bytes(), 1) // so that a checkpoint frees the disk too
-	if table.Dropped = version; table.RemoveUpTo(version) {
+	table.Dropped = version
+	if table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)
 	}
 }

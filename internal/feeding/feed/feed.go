@@ -37,9 +37,10 @@ type Feed struct {
 	// claimed is the frontier with which the receiver last subscribed. No comparison looks
 	// below it, so until ours has reached it, we do not know the receiver's older rows.
 	claimed row.Version
-	// strangers is the newest version at which the receiver may have a row that we did not have yet.
-	strangers row.Version
-	sender    *Sender
+	// unknownKeysUpTo is the newest version at which the receiver may have a row that we did not have yet.
+	// Until our frontier reaches it, a prefix that names one row here might name two there.
+	unknownKeysUpTo row.Version
+	sender          *Sender
 	// hints are marks from the receiver, for floors that are older than all of ours.
 	hints frontier.Timeline
 	// deliveries is what the next note will say; see TakeDeliveries.
@@ -182,8 +183,11 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 		f.spill.add(ref, floor, f.spilledBytes(ref))
 		return
 	}
-	// A floor above held rests on this receiver's frontier. Recording it as held
-	// makes a receiver with a lower one differ in its comparison, and lose it.
+	// The entry records the floor as the version that is held, though the row's own may be lower. Say that a row
+	// changed at versions 40, 80 and 120. Relay A has frontier 100, so it lists no version for the row, and the floor
+	// is 100. Then relay B takes over this feed, with frontier 60. If the entry held nothing above 60, B's
+	// comparison would match and the floor would stay: B would be promised 100 while it lacks the change
+	// at 80. Since the entry says 100, the digests differ, and the floor is worked out again from B's frontier.
 	f.enter(now, lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
 }
 

@@ -99,7 +99,7 @@ func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
 	for _, key := range block.keys {
 		slot, present := block.table.Find(key)
 		if !present {
-			continue // its tombstone was dropped, so the session is Outrun
+			continue // its tombstone was dropped, so the session is BelowHorizon
 		}
 		ref := refOf(block.table, slot)
 		if entry, lacked := f.lacking(ref); !lacked || entry.floor > floor {
@@ -164,12 +164,12 @@ func (s *Sender) frontier() row.Version {
 	return frontier
 }
 
-// wasLevel reports whether the receiver holds all that this copy held at some moment of the session, and
+// hasCaughtUp reports whether the receiver holds all that this copy held at some moment of the session, and
 // whether that is so of a moment when this copy was restored. restored says whether it is restored now.
 //
 // Under a steady stream some block is always on its way. So a session that is
 // forwarding notes the end of the log at such a moment, and waits for the receiver to pass it.
-func (s *Sender) wasLevel(restored bool) (drained, sinceRestored bool) {
+func (s *Sender) hasCaughtUp(restored bool) (drained, sinceRestored bool) {
 	if s.forwarding != forwarding {
 		return s.Idle(), restored && s.Idle()
 	}

@@ -158,8 +158,8 @@ func (h *hop) settle() {
 	h.raw, h.forwarded = 0, 0
 }
 
-// forgetBeingLevel makes a session like one whose comparison has only just ended.
-func (h *hop) forgetBeingLevel() {
+// forgetCatchingUp makes a session like one whose comparison has only just ended.
+func (h *hop) forgetCatchingUp() {
 	h.sender.state, h.sender.restored = Streaming, false
 	h.sender.cursor.drainedAt, h.sender.cursor.restoredAt = 0, 0
 }
@@ -310,7 +310,7 @@ func TestBlocksAreForwardedWhileASessionComparesOrAudits(t *testing.T) {
 func TestAReceiverThatIsAlwaysBehindIsStillToldOfProgress(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHost()
-	host.forgetBeingLevel()
+	host.forgetCatchingUp()
 	r.publish()
 	for range 4 {
 		behind, _ := host.sender.Backlog()
@@ -327,7 +327,7 @@ func TestAReceiverThatIsAlwaysBehindIsStillToldOfProgress(t *testing.T) {
 func TestAReceiverIsNotLevelUntilItHasAcknowledgedTheBlocks(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHost()
-	host.forgetBeingLevel()
+	host.forgetCatchingUp()
 	r.publish()
 	for !host.sender.Idle() {
 		host.send()

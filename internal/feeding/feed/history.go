@@ -30,11 +30,13 @@ func (p *Partition) Remember(now time.Duration, id row.Table, key row.Key, count
 func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []*wire.Reads {
 	history := r.partition.history
 	span := history.Span(now)
-	if r.telling = r.telling && span > 0; !r.telling {
+	if !r.telling || span <= 0 {
+		r.telling = false
 		return nil
 	}
 	table, keys := r.told.Next(r.partition.Rows, historyRows, func(table *rowset.Table) bool { return table.Len() > 0 })
-	if r.telling = table != nil; !r.telling {
+	if table == nil {
+		r.telling = false
 		return nil
 	}
 	reports := tally.Pack(table.ID(), prefixBits, func(yield func(row.Key, float32) bool) {

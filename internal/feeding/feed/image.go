@@ -45,7 +45,8 @@ func (f *Feed) SaveBacklog(saved []byte, from int) (_ []byte, next int) {
 		default:
 			saved = append(append(saved, heldBase), p.bases.value(entry.ref.Table, entry.base)...)
 		}
-		if next = int(ticket) + 1; len(saved) >= limit {
+		next = int(ticket) + 1
+		if len(saved) >= limit {
 			break
 		}
 	}

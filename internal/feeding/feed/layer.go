@@ -46,7 +46,8 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		Table: uint64(t.table), Key: uint64(t.Key), Version: uint64(t.Version), Mend: t.mend,
 		Size: uint32(len(t.Value)), Offset: uint32(t.offset), Data: t.Value[t.offset:end],
 	}
-	if t.offset = end; end == len(t.Value) {
+	t.offset = end
+	if end == len(t.Value) {
 		piece.Checksum = t.checksum
 		table := partition.Rows.Table(t.table)
 		if slot, present := table.Find(t.Key); present {
@@ -67,7 +68,8 @@ func (a *assembly) add(piece *wire.Piece) (layer row.Row, complete bool, err err
 	if int(piece.Offset) != len(*a) || size > row.MaxDenseBytes || len(*a)+len(piece.Data) > size {
 		return layer, false, errors.New("a piece of a dense layer is out of place")
 	}
-	if *a = append(*a, piece.Data...); len(*a) < size {
+	*a = append(*a, piece.Data...)
+	if len(*a) < size {
 		return layer, false, nil
 	}
 	layer = row.Row{Key: row.Key(piece.Key), Version: row.Version(piece.Version), Value: *a}

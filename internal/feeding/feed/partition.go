@@ -134,7 +134,7 @@ func (p *Partition) set(table *rowset.Table, slot store.Slot, r row.Row) {
 // must be at or below the durable frontier.
 //
 // It spares those that a receiver in session still needs, but not without limit, or one that never
-// moved its frontier would keep them all for ever. Past the limit such a session is [Sender.Outrun].
+// moved its frontier would keep them all for ever. Past the limit such a session is [Sender.BelowHorizon].
 // Like a receiver that was away, it will then find itself below the horizon, and compare all its rows.
 func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row.Version) {
 	needed := upTo
@@ -151,7 +151,8 @@ func (p *Partition) DropTombstones(table *rowset.Table, keys row.Range, upTo row
 		if !r.Deleted() || r.Version > upTo {
 			continue
 		}
-		if p.Rows.Read(table, slot); p.Rows.Damaged() {
+		p.Rows.Read(table, slot) // which checks its checksum
+		if p.Rows.Damaged() {
 			return // it may be no tombstone at all
 		}
 		ref := refOf(table, slot)

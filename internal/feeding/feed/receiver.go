@@ -65,12 +65,12 @@ func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
 	return &Receiver{partition: p, tables: len(request.Tables), promised: p.Rows.Frontier}, request
 }
 
-// Shuns reports whether other must not run beside r.
+// ConflictsWith reports whether other must not run beside r.
 //
 // A sender that has dropped tombstones that we lack deletes by absence, in its
 // opening comparison. Until our frontier passes those tombstones, a sender
 // that is behind them could bring such a row back, with nothing left to delete it.
-func (r *Receiver) Shuns(other *Receiver) bool {
+func (r *Receiver) ConflictsWith(other *Receiver) bool {
 	return other.state != Opening && r.partition.Rows.Frontier < r.horizon && other.SenderFrontier < r.horizon
 }
 

@@ -52,10 +52,14 @@ func (f *Feed) choose(now time.Duration, pace Pace, chosen []lack) []lack {
 		widest = max(widest, keyAndVersionBytes+table.ID().Width())
 	}
 	tickets := make([]priority.Ticket, 0, prefetch.Batch)
-	for bytes, raw, more := 0, 0, true; more && bytes < pace.Bytes && raw < maxBlockBytes; tickets = tickets[:0] {
-		for range min(1+min(pace.Bytes-bytes-1, maxBlockBytes-raw-1)/widest, prefetch.Batch) {
-			var ticket priority.Ticket
-			if ticket, more = f.queue.Pop(now, pace.BytesPerSecond); !more {
+	bytes, raw := 0, 0
+	for more := true; more && bytes < pace.Bytes && raw < maxBlockBytes; {
+		tickets = tickets[:0]
+		room := min(pace.Bytes-bytes, maxBlockBytes-raw)
+		for range min(1+(room-1)/widest, prefetch.Batch) {
+			ticket, popped := f.queue.Pop(now, pace.BytesPerSecond)
+			if !popped {
+				more = false
 				break
 			}
 			f.backlog.lacks.Prefetch(uint32(ticket))
@@ -65,7 +69,8 @@ func (f *Feed) choose(now time.Duration, pace Pace, chosen []lack) []lack {
 			entry := *f.backlog.at(ticket)
 			f.prefetchForSending(entry)
 			chosen = append(chosen, entry)
-			bytes, raw = bytes+int(entry.bytes), raw+f.partition.table(entry.ref).ID().Width()
+			bytes += int(entry.bytes)
+			raw += f.partition.table(entry.ref).ID().Width()
 		}
 	}
 	return chosen
@@ -79,7 +84,7 @@ func (s *Sender) pack(now time.Duration, chosen []lack, scratch *Scratch) *wire.
 	f := s.feed
 	table := f.partition.table(chosen[0].ref)
 	// A prefix is only safe if we know every key that the receiver has.
-	brief := f.partition.Rows.Frontier >= f.strangers
+	brief := f.partition.Rows.Frontier >= f.unknownKeysUpTo
 	changes := scratch.changes[:0]
 	for _, entry := range chosen {
 		change := coding.Change{Row: f.partition.row(entry.ref)}

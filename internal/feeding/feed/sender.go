@@ -70,7 +70,7 @@ type Pace struct {
 func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
 	f.ahead, f.hints = nil, hintsOf(now, request)
-	f.claimed, f.strangers = theirs, max(f.strangers, theirs)
+	f.claimed, f.unknownKeysUpTo = theirs, max(f.unknownKeysUpTo, theirs)
 	f.catchUp(theirs)
 	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
@@ -117,9 +117,9 @@ func (s *Sender) Close() {
 // Comparing reports whether the session is still finding out what the receiver lacks.
 func (s *Sender) Comparing() bool { return s.state < Streaming }
 
-// Outrun reports whether tombstones that the receiver needs were lost since
+// BelowHorizon reports whether tombstones that the receiver needs were lost since
 // the session began. Only a new session can make up for them.
-func (s *Sender) Outrun() bool {
+func (s *Sender) BelowHorizon() bool {
 	return max(s.horizon, s.promised) < s.feed.partition.Rows.Horizon
 }
 
@@ -178,7 +178,8 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 	for slot := range table.Scan(keys.Keys()) {
 		ticket, _ := s.feed.backlog.find(refOf(table, slot))
 		visit(refOf(table, slot), ticket)
-		if key, rows = table.Row(slot).Key, rows+1; rows == mostRows {
+		key, rows = table.Row(slot).Key, rows+1
+		if rows == mostRows {
 			break
 		}
 	}
@@ -227,7 +228,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 	if s.Comparing() || len(s.outbox) > 0 {
 		return nil
 	}
-	if caughtUp, restored := s.wasLevel(restored); caughtUp {
+	if caughtUp, restored := s.hasCaughtUp(restored); caughtUp {
 		s.becomeCaughtUp(restored)
 	}
 	from := s.promised
@@ -266,6 +267,6 @@ func (s *Sender) HasNews(restored bool) bool {
 	if s.state == CaughtUp && (s.restored || !restored) {
 		return false
 	}
-	drained, restored := s.wasLevel(restored)
+	drained, restored := s.hasCaughtUp(restored)
 	return drained && s.state != CaughtUp || restored && !s.restored
 }

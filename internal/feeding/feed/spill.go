@@ -99,12 +99,14 @@ func (s *spill) add(ref priority.Ref, floor row.Version, bytes int) {
 
 func (s *spill) remove(ref priority.Ref, bytes int) {
 	batch := &s.tables[ref.Table][ref.Slot/batchSlots]
-	if *(*batch).word(ref) &^= 1 << (ref.Slot % 64); (*batch).slots == [batchSlots / 64]uint64{} {
+	*(*batch).word(ref) &^= 1 << (ref.Slot % 64)
+	if (*batch).slots == [batchSlots / 64]uint64{} {
 		heap.Remove(&s.oldest, (*batch).place)
 		*batch = nil
 	}
 	s.bytes -= int64(bytes)
-	if s.rows--; s.rows == 0 {
+	s.rows--
+	if s.rows == 0 {
 		*s = spill{}
 	}
 }

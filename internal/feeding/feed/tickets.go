@@ -37,7 +37,8 @@ func (t *tickets) take() priority.Ticket {
 		t.taken = append(t.taken, 0)
 	}
 	bit := bits.TrailingZeros64(^t.taken[word])
-	if t.taken[word] |= 1 << bit; ^t.taken[word] == 0 {
+	t.taken[word] |= 1 << bit
+	if ^t.taken[word] == 0 {
 		t.full[word/64] |= 1 << (word % 64)
 	}
 	return priority.Ticket(64*word + bit)
@@ -53,7 +54,8 @@ func (t *tickets) upcoming(count int) iter.Seq[priority.Ticket] {
 					return
 				}
 				for free := ^t.taken[word]; free != 0; free &= free - 1 {
-					if count--; count < 0 || !yield(priority.Ticket(64*word+bits.TrailingZeros64(free))) {
+					count--
+					if count < 0 || !yield(priority.Ticket(64*word+bits.TrailingZeros64(free))) {
 						return
 					}
 				}
@@ -95,7 +97,8 @@ func (m *ticketMap) home(successor uint32) int {
 }
 
 func (m *ticketMap) next(at int) int {
-	if at++; at == len(m.cells) {
+	at++
+	if at == len(m.cells) {
 		return 0
 	}
 	return at
@@ -126,7 +129,8 @@ func (m *ticketMap) find(slot uint32) (priority.Ticket, bool) {
 }
 
 func (m *ticketMap) add(slot uint32, ticket priority.Ticket) {
-	if m.count++; 4*m.count > 3*len(m.cells) {
+	m.count++
+	if 4*m.count > 3*len(m.cells) {
 		m.rebuild(2*m.count + min(m.count, spareCells))
 	}
 	m.cells[m.seek(slot+1)] = cell{slot + 1, ticket}
@@ -141,7 +145,8 @@ func (m *ticketMap) remove(slot uint32) {
 		}
 	}
 	m.cells[gap] = cell{}
-	if m.count--; 4*(m.count+spareCells) < len(m.cells) {
+	m.count--
+	if 4*(m.count+spareCells) < len(m.cells) {
 		m.rebuild(2 * (m.count + spareCells))
 	}
 }

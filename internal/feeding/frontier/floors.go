@@ -57,7 +57,8 @@ func (f *Floors) counterOf(version row.Version) Counter {
 
 // Remove undoes the Add that returned a counter.
 func (f *Floors) Remove(counter Counter) {
-	if f.counts[counter]--; f.counts[counter] > 0 {
+	f.counts[counter]--
+	if f.counts[counter] > 0 {
 		return
 	}
 	for len(f.lowest) > 0 && f.counts[f.lowest[0].counter] == 0 {

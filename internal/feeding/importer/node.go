@@ -29,8 +29,8 @@ type Options struct {
 	NoRefill bool
 	// Secret keys the sums by which a host's rows are checked. No host may be able to guess it.
 	Secret [32]byte
-	// Inherits names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
-	Inherits map[string]string
+	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	Lenders map[string]string
 }
 
 // Node is a relay's copies and peers.
@@ -48,7 +48,7 @@ type Node struct {
 func New(options Options) *Node {
 	n := &Node{
 		Senders: share.NewSenders(options.Self.Site),
-		Loans:   share.NewLoans(options.Self.Name, options.Inherits),
+		Loans:   share.NewLoans(options.Self.Name, options.Lenders),
 		options: options,
 		traffic: traffic{slowUntil: map[string]time.Duration{}},
 		flaps:   flaps{target: options.Target, byNode: map[string]breaks{}},

@@ -1,12 +1,12 @@
 // Package loan lets a relay spend the budget of a sibling that cannot.
 //
 // Each of a region's relays owns an equal share of the links out of it, and has
-// one heir: the sibling that takes over its partitions. Two relays alone cannot tell a
+// one possible borrower: the relay that takes over its partitions. Two relays alone cannot tell a
 // dead sibling from one that is cut off and still sending, so the origin node that
-// leads group 0 is a witness. It and the heir are the share's two voters:
+// leads group 0 is a witness. It and the borrower are the share's two voters:
 //
-//   - the owner may spend its share while the witness or its heir backs it;
-//   - the heir may spend it while the witness and the heir itself both back that.
+//   - the owner may spend its share while the witness or its borrower backs it;
+//   - the borrower may spend it while the witness and the borrower itself both back that.
 //
 // A voter never backs both at once, and each pair of those conditions has a
 // voter in common. So a share has at most one spender, whatever is cut or paused.
@@ -33,7 +33,7 @@ type party uint8
 const (
 	unknown party = iota
 	owner
-	heir
+	borrower
 )
 
 // Vote is one voter's word on one share.
@@ -54,9 +54,9 @@ func (v *Vote) ForOwner(asked time.Duration) bool {
 	return v.back(owner, asked)
 }
 
-// ForHeir is the same for the heir, which comes second.
-func (v *Vote) ForHeir(asked time.Duration) bool {
-	return asked >= v.wanted+bond && v.back(heir, asked)
+// ForBorrower is the same for the borrower, which comes second.
+func (v *Vote) ForBorrower(asked time.Duration) bool {
+	return asked >= v.wanted+bond && v.back(borrower, asked)
 }
 
 func (v *Vote) back(asker party, asked time.Duration) bool {

@@ -126,7 +126,8 @@ func (d *deadlines) need(now, oldest, limit tick) float32 {
 	first := max(d.latest-d.size+1, int64(oldest>>periodShift))
 	unlistedAt := min(max(first, int64(d.unlistedBorn>>periodShift)), d.latest)
 	for period := first; period <= d.latest; period++ {
-		if sum += d.bytes[d.list(period)]; period == unlistedAt {
+		sum += d.bytes[d.list(period)]
+		if period == unlistedAt {
 			sum += d.unlisted
 		}
 		rate = max(rate, float32(sum)/float32(max(1, tick(period)<<periodShift+limit-now)))

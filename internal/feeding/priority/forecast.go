@@ -38,7 +38,8 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 	if row == nil {
 		return
 	}
-	if row.reads = f.reads.get(ref); row.cohort != noCohort {
+	row.reads = f.reads.get(ref)
+	if row.cohort != noCohort {
 		f.cohorts[row.cohort].reads.events += float64(count)
 	}
 }
@@ -56,7 +57,8 @@ func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span t
 
 // written takes in a write to a row that was already waiting.
 func (f *forecast) written(row *waiting) {
-	if row.writes = f.writes.get(row.Ref); row.cohort != noCohort {
+	row.writes = f.writes.get(row.Ref)
+	if row.cohort != noCohort {
 		f.cohorts[row.cohort].writes.events++
 	}
 }
@@ -93,7 +95,8 @@ func (f *forecast) enrol(now tick, row *waiting, id cohortID) {
 	if row.cohort != noCohort {
 		f.cohorts[row.cohort].change(now, -1)
 	}
-	if row.cohort = id; id != noCohort {
+	row.cohort = id
+	if id != noCohort {
 		f.cohorts[id].change(now, +1)
 	}
 }

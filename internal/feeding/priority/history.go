@@ -7,9 +7,9 @@ import "time"
 type History struct {
 	planner *Planner
 	reads   meter // on the clock of listened
-	// lastRead is when a report last came, and deaf the time before that without any.
-	lastRead, deaf tick
-	totals         []total // by table, on the clock of listened
+	// lastRead is when a report last came, and silentFor the time before that without any.
+	lastRead, silentFor tick
+	totals              []total // by table, on the clock of listened
 }
 
 // After so long without a report, the receiver is cut off or not serving.
@@ -41,11 +41,12 @@ func (h *History) Rate(now time.Duration, ref Ref) float32 {
 func (h *History) heard() bool { return h.reads.started }
 
 // listened is a clock that stops during silences.
-func (h *History) listened(now tick) tick { return min(now, h.lastRead+silence) - h.deaf }
+func (h *History) listened(now tick) tick { return min(now, h.lastRead+silence) - h.silentFor }
 
 // hear notes that a report has come, and returns the time on the clock of listened.
 func (h *History) hear(now tick) tick {
-	h.deaf, h.lastRead = now-h.listened(now), now
+	h.silentFor = now - h.listened(now)
+	h.lastRead = now
 	return h.listened(now)
 }
 

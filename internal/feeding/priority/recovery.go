@@ -1,24 +1,24 @@
 package priority
 
-// shelves holds the overdue rows of a receiver that is past the bound.
+// heatBuckets holds the overdue rows of a receiver that is past the bound.
 //
 // Nobody reads that receiver until the last of them has arrived, so all that
 // counts is to finish soon. A row that is sent early and changes again may have
 // to be sent twice, so the order is: least likely to change, for the link time
 // that it takes. The hottest rows go last, and so arrive fresh.
-type shelves struct {
+type heatBuckets struct {
 	lists *lists // shared with turns, since no row is in both
 	first int
 	count int
-	// lowest is at or below the lowest shelf in use.
+	// lowest is at or below the lowest bucket in use.
 	lowest int
 }
 
 const (
-	shelfCount      = 128
-	shelvesInOctave = 4
-	// coldestShelf is log2 of the lowest writes for each byte, in a target, that is told apart.
-	coldestShelf = -20
+	bucketCount     = 128
+	bucketsInOctave = 4
+	// coldestBucket is log2 of the lowest writes for each byte, in a target, that is told apart.
+	coldestBucket = -20
 )
 
 // nextInRecovery returns the next row if the receiver is past the bound.
@@ -26,7 +26,7 @@ const (
 // Recovery begins at the bound, and takes in every row past the last call.
 // So when it ends the receiver has a margin, and does not drop out again.
 func (q *scheduler) nextInRecovery() (Ticket, bool) {
-	s := &q.shelves
+	s := &q.heatBuckets
 	for moves := 0; moves < maxMoves && q.deadlines.bound > 0 && s.count < q.count; moves++ {
 		ticket := q.deadlines.oldest()
 		row := q.row(ticket)
@@ -35,7 +35,7 @@ func (q *scheduler) nextInRecovery() (Ticket, bool) {
 		}
 		q.deadlines.remove(ticket, q.born(row), row.bytes)
 		s.count++
-		q.shelve(ticket, row)
+		q.putInBucket(ticket, row)
 	}
 	if s.count == 0 {
 		return 0, false
@@ -48,11 +48,11 @@ func (q *scheduler) nextInRecovery() (Ticket, bool) {
 	}
 }
 
-func (q *scheduler) shelve(ticket Ticket, row *waiting) {
+func (q *scheduler) putInBucket(ticket Ticket, row *waiting) {
 	heat := q.forecast.rates(q.now, row).writes / float32(row.bytes)
-	shelf := int(within(shelvesInOctave*(log2(heat)-coldestShelf), 0, shelfCount-1))
-	s := &q.shelves
+	bucket := int(within(bucketsInOctave*(log2(heat)-coldestBucket), 0, bucketCount-1))
+	s := &q.heatBuckets
 	s.lists.remove(ticket)
-	s.lists.push(s.first+shelf, ticket)
-	s.lowest = min(s.lowest, shelf)
+	s.lists.push(s.first+bucket, ticket)
+	s.lowest = min(s.lowest, bucket)
 }

@@ -8,22 +8,22 @@ import (
 
 // scheduler is the Priority policy. Pop asks three parts in turn:
 //
-//  1. shelves, if the receiver is past the bound and so is not being read;
+//  1. heatBuckets, if the receiver is past the bound and so is not being read;
 //  2. deadlines, for as much of the link as the oldest rows need;
 //  3. turns, which hold each row until its index reaches the price.
 //
-// Invariant: a waiting row is either on a shelf, or in both deadlines and turns.
+// Invariant: a waiting row is either in a heat bucket, or in both deadlines and turns.
 type scheduler struct {
 	planner *Planner
 	now     tick
 	lastPop tick
 
-	rows      paged.Array[waiting] // by ticket
-	count     int
-	end       Ticket // above every ticket that is waiting
-	deadlines deadlines
-	turns     wheel
-	shelves   shelves
+	rows        paged.Array[waiting] // by ticket
+	count       int
+	end         Ticket // above every ticket that is waiting
+	deadlines   deadlines
+	turns       wheel
+	heatBuckets heatBuckets
 
 	forecast forecast
 	norms    norms
@@ -50,7 +50,7 @@ const (
 	// A queue that has not been popped for so long has lost its session or its link.
 	// It only records rows, and works out their turns when it wakes.
 	dormantAfter = ticksInTarget / 10
-	// maxMoves bounds the rows that one Pop may refile or shelve.
+	// maxMoves bounds the rows that one Pop may refile or putInBucket.
 	maxMoves = 64
 	// oldestBirth keeps an age within the bits that waiting has for it.
 	oldestBirth = 1 << 30
@@ -61,10 +61,10 @@ func newScheduler(planner *Planner) *scheduler {
 		planner:   planner,
 		lastPop:   longAgo,
 		deadlines: newDeadlines(planner.tick(planner.bound)),
-		turns:     newWheel(2*recheckWithin, shelfCount),
+		turns:     newWheel(2*recheckWithin, bucketCount),
 		forecast:  newForecast(&planner.writes),
 	}
-	q.shelves = shelves{lists: &q.turns.lists, first: q.turns.spare()}
+	q.heatBuckets = heatBuckets{lists: &q.turns.lists, first: q.turns.spare()}
 	return q
 }
 
@@ -94,7 +94,7 @@ func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 	q.forecast.written(row)
 	if !q.deadlines.holds(ticket) {
 		row.bytes = bytes
-		q.shelve(ticket, row)
+		q.putInBucket(ticket, row)
 		return
 	}
 	if was := q.born(row); born < was {
@@ -154,7 +154,7 @@ func (q *scheduler) Remove(ticket Ticket) {
 	}
 	row := q.row(ticket)
 	if !q.deadlines.remove(ticket, q.born(row), row.bytes) {
-		q.shelves.count--
+		q.heatBuckets.count--
 	}
 	q.forecast.enrol(q.now, row, noCohort)
 	q.count--

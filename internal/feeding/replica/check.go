@@ -105,7 +105,7 @@ func (c *Copy) handleChecked(now time.Duration, in *Inbound, answer *wire.Checke
 	c.ContinueChecks(now, in)
 	if c.Partition.Changed != changed {
 		c.NotifyAll()
-		c.dropMisled(in)
+		c.endIfBasesChanged(in)
 	}
 	return nil
 }

@@ -171,31 +171,32 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 			c.DropTable(row.Table(drop.Table), row.Version(drop.Version))
 		}
 		c.startChecks(context.Now, in, message.GetStart())
-		c.dropShunned()
+		c.endConflicting()
 	case message.GetProgress() != nil:
-		c.endOutrun()
+		c.endBelowHorizon()
 		c.Policy.HandleProgress(context.Now, in)
 	case c.Partition.Changed != changed:
 		c.notifyLacking()
 	}
 	if c.Partition.Changed != changed {
-		c.dropMisled(in)
+		c.endIfBasesChanged(in)
 	}
 	return nil
 }
 
-// dropMisled follows a change that one session made to the rows. Another site codes against what it
+// endIfBasesChanged follows a change that one session made to the rows. Another site codes against what it
 // believes us to hold, and saw nothing of that change, so its session ends before its next block is read.
-func (c *Copy) dropMisled(writer *Inbound) {
+func (c *Copy) endIfBasesChanged(writer *Inbound) {
 	if in := c.RemoteInbound(); in != nil && in != writer && in.Receiver.State() != feed.Opening {
 		c.Log.Info("beginning a feed again, since another sender has changed rows", "from", in.Peer.Remote.Name, "other", writer.Peer.Remote.Name)
 		c.Unsubscribe(in)
 	}
 }
 
-func (c *Copy) dropShunned() {
+// endConflicting ends the sessions that could bring back a row which another is about to delete; see feed.Receiver.ConflictsWith.
+func (c *Copy) endConflicting() {
 	for _, suspect := range slices.Clone(c.Inbound) {
-		if slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.Shuns(suspect.Receiver) }) {
+		if slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.ConflictsWith(suspect.Receiver) }) {
 			c.Unsubscribe(suspect)
 		}
 	}

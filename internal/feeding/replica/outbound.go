@@ -131,10 +131,10 @@ func (c *Copy) EndOutbound() {
 	}
 }
 
-// endOutrun ends the sessions whose receivers need tombstones that this copy no longer has.
-func (c *Copy) endOutrun() {
+// endBelowHorizon ends the sessions whose receivers need tombstones that this copy no longer has.
+func (c *Copy) endBelowHorizon() {
 	for _, out := range slices.Clone(c.Outbound) {
-		if out.Sender.Outrun() {
+		if out.Sender.BelowHorizon() {
 			c.end(out)
 		}
 	}

@@ -31,7 +31,8 @@ func (c *Copy) ScanRows(id row.Table, from, last row.Key, limit int, found func(
 	if table := rows.Existing(id); table != nil {
 		for slot := range table.Scan(from, last) {
 			r := rows.Read(table, slot)
-			if limit--; limit < 0 {
+			limit--
+			if limit < 0 {
 				next, more = r.Key, true
 				break
 			}

@@ -70,7 +70,7 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 		return
 	}
 	c.Partition.DropTombstones(table, keys, upTo)
-	c.endOutrun()
+	c.endBelowHorizon()
 }
 
 // versionOlderThan returns a version that was published at least some time ago.

@@ -90,7 +90,8 @@ func (c *chooser) passOverSilent() {
 		return
 	}
 	offered := c.offers(c.Source)
-	if c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent); offered && !c.offers(c.Source) {
+	c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), silent)
+	if offered && !c.offers(c.Source) {
 		c.waited = hush
 	}
 }

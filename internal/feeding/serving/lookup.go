@@ -76,7 +76,8 @@ func (r *Reader) place(id row.Table, keys []row.Key) error {
 		p := partition.Of(key, len(r.views))
 		v := &r.views[p]
 		if v.copy == nil {
-			if v.copy = r.node.Copy(p); v.copy == nil {
+			v.copy = r.node.Copy(p)
+			if v.copy == nil {
 				return &NotReady{Partition: p, Reason: Stopped, Age: replica.UnknownAge}
 			}
 			r.locked = append(r.locked, p)

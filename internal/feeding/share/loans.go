@@ -45,13 +45,13 @@ func (v *voter) mayAnswer(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) 
 
 // Witness is an origin node's part in the loans. It is safe for concurrent use.
 type Witness struct {
-	inherits map[string]string
-	mu       sync.Mutex
-	voter    voter
+	lenders map[string]string
+	mu      sync.Mutex
+	voter   voter
 }
 
-// NewWitness returns a witness that does not vote yet. inherits names, for each relay, the one whose share it may borrow.
-func NewWitness(inherits map[string]string) *Witness { return &Witness{inherits: inherits} }
+// NewWitness returns a witness that does not vote yet. lenders names, for each relay, the one whose share it may borrow.
+func NewWitness(lenders map[string]string) *Witness { return &Witness{lenders: lenders} }
 
 // Hooks joins the witness to a node's connections.
 func (w *Witness) Hooks() replica.PeerHooks { return replica.PeerHooks{WriteHeader: w.writeHeader} }
@@ -66,32 +66,32 @@ func (w *Witness) VoteUntil(now, until time.Duration) {
 func (w *Witness) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lender, lends := w.inherits[peer.Remote.Name]
+	lender, lends := w.lenders[peer.Remote.Name]
 	if !lends || !w.voter.mayAnswer(peer, turn, frame) {
 		return
 	}
 	own := w.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived)
-	inherited := w.voter.voteOn(lender).ForHeir(turn.PingArrived)
-	if own || inherited {
-		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Inherited: inherited}
+	borrowed := w.voter.voteOn(lender).ForBorrower(turn.PingArrived)
+	if own || borrowed {
+		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Borrowed: borrowed}
 	}
 }
 
 // Loans is a relay's part: it holds leases on its own share and on the one that it
 // may borrow, and is a voter on the second. It is safe for concurrent use.
 type Loans struct {
-	self     string
-	inherits map[string]string
+	self    string
+	lenders map[string]string
 
 	mu    sync.Mutex
 	voter voter
 	// The relay is backed until these times for its own share, and for the one that it may borrow.
-	ownUntil, inheritedUntil time.Duration
+	ownUntil, borrowedUntil time.Duration
 }
 
-// NewLoans returns the loans of the named relay. inherits is as for NewWitness.
-func NewLoans(self string, inherits map[string]string) *Loans {
-	return &Loans{self: self, inherits: inherits}
+// NewLoans returns the loans of the named relay. lenders is as for NewWitness.
+func NewLoans(self string, lenders map[string]string) *Loans {
+	return &Loans{self: self, lenders: lenders}
 }
 
 // Hooks joins the loans to a node's connections.
@@ -112,9 +112,9 @@ func (l *Loans) Shares(now time.Duration) (shares float64, until time.Duration) 
 		shares += 1 - loan.Kept
 		until = min(until, l.ownUntil)
 	}
-	if l.inheritedUntil > soon && l.voter.voteOn(l.inherits[l.self]).ForHeir(now) {
+	if l.borrowedUntil > soon && l.voter.voteOn(l.lenders[l.self]).ForBorrower(now) {
 		shares += 1 - loan.Kept
-		until = min(until, l.inheritedUntil)
+		until = min(until, l.borrowedUntil)
 	}
 	return shares, until
 }
@@ -123,8 +123,8 @@ func (l *Loans) Shares(now time.Duration) (shares float64, until time.Duration) 
 func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, lends := l.inherits[peer.Remote.Name]
-	if !lends || l.inherits[l.self] != peer.Remote.Name || !l.voter.mayAnswer(peer, turn, frame) {
+	_, lends := l.lenders[peer.Remote.Name]
+	if !lends || l.lenders[l.self] != peer.Remote.Name || !l.voter.mayAnswer(peer, turn, frame) {
 		return
 	}
 	if l.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived) {
@@ -140,12 +140,12 @@ func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Fram
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	fromWitness := peer.Remote.Role == replica.Origin
-	fromBorrower := peer.Remote.Role == replica.Relay && l.inherits[peer.Remote.Name] == l.self // a host may go by any name
+	fromBorrower := peer.Remote.Role == replica.Relay && l.lenders[peer.Remote.Name] == l.self // a host may go by any name
 	until := peer.SentAt(backing.Ping) + loan.Term
 	if backing.Own && (fromWitness || fromBorrower) {
 		l.ownUntil = max(l.ownUntil, until)
 	}
-	if backing.Inherited && fromWitness {
-		l.inheritedUntil = max(l.inheritedUntil, until)
+	if backing.Borrowed && fromWitness {
+		l.borrowedUntil = max(l.borrowedUntil, until)
 	}
 }

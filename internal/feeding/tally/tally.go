@@ -53,8 +53,8 @@ func (t *Tally) Add(table row.Table, key row.Key, count float32) {
 	row := name{table, key}
 	if held, present := t.counts[row]; present {
 		t.counts[row] = held + count
-	} else if count = t.gamble(count); count > 0 {
-		t.counts[row] = count
+	} else if kept := t.gamble(count); kept > 0 {
+		t.counts[row] = kept
 	}
 	if len(t.counts) > 2*t.limit {
 		t.thin()
@@ -74,7 +74,8 @@ func (t *Tally) thin() []name {
 	for len(rows) > t.limit {
 		t.floor = float32(math.Ceil(float64(t.floor) * 1.25))
 		rows = slices.DeleteFunc(rows, func(row name) bool {
-			if t.counts[row] = t.gamble(t.counts[row]); t.counts[row] > 0 {
+			t.counts[row] = t.gamble(t.counts[row])
+			if t.counts[row] > 0 {
 				return false
 			}
 			delete(t.counts, row)

@@ -336,7 +336,7 @@ type Backing struct {
 	// The ping that it answers.
 	Ping          uint64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	Own           bool   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
-	Inherited     bool   `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Borrowed      bool   `protobuf:"varint,3,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,9 +385,9 @@ func (x *Backing) GetOwn() bool {
 	return false
 }
 
-func (x *Backing) GetInherited() bool {
+func (x *Backing) GetBorrowed() bool {
 	if x != nil {
-		return x.Inherited
+		return x.Borrowed
 	}
 	return false
 }
@@ -2804,11 +2804,11 @@ const file_wire_proto_rawDesc = "" +
 	"\vunreachable\x18\x03 \x01(\bR\vunreachable\x12\x14\n" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"most_hosts\x18\x05 \x01(\bR\tmostHosts\"M\n" +
+	"most_hosts\x18\x05 \x01(\bR\tmostHosts\"K\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
-	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1c\n" +
-	"\tinherited\x18\x03 \x01(\bR\tinherited\"[\n" +
+	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +
+	"\bborrowed\x18\x03 \x01(\bR\bborrowed\"[\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +

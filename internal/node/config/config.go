@@ -148,16 +148,16 @@ func (c *Config) Senders() map[string][]string {
 	return senders
 }
 
-// Inherits names, for each relay of a region that has links to other regions, the
+// Lenders names, for each relay of a region that has links to other regions, the
 // relay before it. That is the one whose partitions it takes over, and so whose budget it may need.
-func (c *Config) Inherits() map[string]string {
-	inherits := map[string]string{}
+func (c *Config) Lenders() map[string]string {
+	lenders := map[string]string{}
 	for _, region := range c.Regions {
 		if len(c.Budgets(region.Name)) > 1 {
-			maps.Copy(inherits, region.Relays.Predecessors())
+			maps.Copy(lenders, region.Relays.Predecessors())
 		}
 	}
-	return inherits
+	return lenders
 }
 
 // Topology returns what routes are worked out from.

@@ -154,9 +154,9 @@ func (r *relay) trouble() error {
 }
 
 // holdShare lets the relay spend its part of the links out of its region. Where
-// those carry rows, that part is on loan, and a dead relay's goes to its heir.
+// those carry rows, that part is on loan, and a dead relay's goes to its borrower.
 func (r *relay) holdShare(ctx context.Context) {
-	_, lends := r.watcher.Current().Inherits()[r.self.Name]
+	_, lends := r.watcher.Current().Lenders()[r.self.Name]
 	for range clock.Ticks(ctx, loan.Term/40) {
 		senders := r.importer.Senders.Count()
 		each := 1 / float64(senders)
@@ -188,7 +188,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 			return r.plan.Load().Choose(r.region.Name, p, view)
 		},
 		NoRefill: cluster.Feeds.NoRefill,
-		Inherits: cluster.Inherits(),
+		Lenders:  cluster.Lenders(),
 	}
 	options.Log = log
 	_, _ = rand.Read(options.Secret[:]) // it never fails

@@ -8,14 +8,16 @@ func regridFast(words []uint32, slope, intercept int64) (done int) {
 	if max(slope, -slope)*maxCode+max(intercept, -intercept) >= 1<<31 {
 		return 0 // it would overflow a lane
 	}
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		regrid(&words[0], done, int32(slope), int32(intercept))
 	}
 	return done
 }
 
 func movedFast(w *words) (done int, sizes, squares int64) {
-	if done = fastCount(w.bases); done == 0 {
+	done = fastCount(w.bases)
+	if done == 0 {
 		return 0, 0, 0
 	}
 	sum, sumOfSquares := sumSteps(&w.bases[0], &w.values[:done][0], done)
@@ -23,35 +25,40 @@ func movedFast(w *words) (done int, sizes, squares int64) {
 }
 
 func splitCodesFast(shift uint32, w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		splitCodes(w, p, done, shift)
 	}
 	return done
 }
 
 func joinCodesFast(shift uint32, w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		joinCodes(w, p, done, shift)
 	}
 	return done
 }
 
 func leansFast(w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		pickLeans(&p.contexts[:done][0], &w.bases[0], done)
 	}
 	return done
 }
 
 func widenCodesFast(words []uint32, packed []byte) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		widenBytes(&words[0], &packed[:done][0], done)
 	}
 	return done
 }
 
 func narrowCodesFast(packed []byte, words []uint32) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		narrowBytes(&packed[:done][0], &words[0], done)
 	}
 	return done

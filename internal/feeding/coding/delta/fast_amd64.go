@@ -22,35 +22,40 @@ func fastCount(words []uint32) int {
 }
 
 func (r ruler) splitFast(w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		splitWords(r, w, p, done)
 	}
 	return done
 }
 
 func (r ruler) contextsFast(w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		locateBases(r, w, p, done)
 	}
 	return done
 }
 
 func (r ruler) joinFast(w *words, p *parts) (done int) {
-	if done = fastCount(w.bases); done > 0 {
+	done = fastCount(w.bases)
+	if done > 0 {
 		joinWords(r, w, p, done)
 	}
 	return done
 }
 
 func widenFast(words []uint32, packed []byte) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		widenHalves(&words[0], &packed[:2*done][0], done)
 	}
 	return done
 }
 
 func narrowFast(packed []byte, words []uint32) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		narrowHalves(&packed[:2*done][0], &words[0], done)
 	}
 	return done

@@ -7,28 +7,32 @@ import "math"
 // These are to the loops of grid.go what fast_amd64.go is to those of floats.go.
 
 func (r ruler) coarsestGridFast(words []uint32) (done int, least uint32) {
-	if done = fastCount(words); done == 0 {
+	done = fastCount(words)
+	if done == 0 {
 		return 0, math.MaxUint32
 	}
 	return done, lowestSetBit(r, &words[0], done)
 }
 
 func (r ruler) spacingsFast(words []uint32) (done int, coarser, finer uint32) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		coarser, finer = sumSpacings(r, &words[0], done)
 	}
 	return done, coarser, finer
 }
 
 func (r ruler) contractFast(words []uint32) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		contractWords(r, &words[0], done)
 	}
 	return done
 }
 
 func (r ruler) expandFast(words []uint32) (done int) {
-	if done = fastCount(words); done > 0 {
+	done = fastCount(words)
+	if done > 0 {
 		expandWords(r, &words[0], done)
 	}
 	return done

@@ -1,4 +1,4 @@
-package replica_test
+package share_test
 
 import (
 	"math"

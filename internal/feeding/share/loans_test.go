@@ -1,4 +1,4 @@
-package replica_test
+package share_test
 
 import (
 	"math"
@@ -18,8 +18,8 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 	for role, trusted := range map[replica.Role]bool{replica.Relay: true, replica.Host: false} {
 		t.Run(role.String(), func(t *testing.T) {
 			relay := importer.New(importer.Options{
-				Options:  replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
-				Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
+				Options: replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
+				Lenders: map[string]string{"relay": "sibling", "sibling": "relay"},
 			})
 			relay.Loans.Shares(0) // from now on it is a voter
 			peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: role}, func() {})
@@ -43,8 +43,8 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 
 func TestARelayGetsNoShareBackUntilItImports(t *testing.T) {
 	relay := importer.New(importer.Options{
-		Options:  replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
-		Inherits: map[string]string{"relay": "sibling", "sibling": "relay"},
+		Options: replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
+		Lenders: map[string]string{"relay": "sibling", "sibling": "relay"},
 	})
 	relay.Loans.Shares(0)
 	peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: replica.Relay}, func() {})

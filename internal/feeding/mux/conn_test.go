@@ -1,0 +1,113 @@
+package mux
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// quietEndpoint adds nothing to frames, and keeps what arrives.
+type quietEndpoint struct {
+	messages []*wire.Message
+	pingSent time.Duration
+}
+
+func (*quietEndpoint) WriteHeader(Turn, *wire.Frame) {}
+func (*quietEndpoint) WriteTrailer(*wire.Frame)      {}
+
+func (e *quietEndpoint) ReadFrame(_ time.Duration, frame *wire.Frame, pingSent time.Duration) error {
+	e.messages = append(e.messages, frame.Messages...)
+	e.pingSent = pingSent
+	return nil
+}
+
+func open(now time.Duration) (*Conn, *quietEndpoint) {
+	endpoint := &quietEndpoint{}
+	return New(now, Options{Name: "remote", Partitions: 2, Target: time.Minute}, endpoint, func() {}), endpoint
+}
+
+// busySession always has rows to send, and follows them with a Progress.
+type busySession struct {
+	stream *Stream
+	turns  int
+}
+
+func attachBusy(c *Conn) *busySession {
+	s := &busySession{}
+	s.stream = c.Attach(s)
+	s.stream.RequestTurns(true, false)
+	return s
+}
+
+func (s *busySession) Take(turn Turn, messages []*wire.Message) []*wire.Message {
+	s.turns++
+	s.stream.RequestTurns(true, false)
+	return append(messages,
+		&wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Block: make([]byte, turn.Pace.Bytes)}}},
+		&wire.Message{Body: &wire.Message_Progress{Progress: &wire.Progress{}}},
+	)
+}
+
+func hurry() *wire.Message { return &wire.Message{Body: &wire.Message_Hurry{Hurry: &wire.Hurry{}}} }
+
+// The two ends' clocks are an hour apart, and the answer is held up. Neither may make it look younger.
+func TestAFrameIsDatedByThePingThatItEchoes(t *testing.T) {
+	asker, heard := open(0)
+	answerer, _ := open(time.Hour)
+	attachBusy(answerer)
+	if err := answerer.Receive(time.Hour, asker.Next(time.Second, nil, math.Inf(1))); err != nil {
+		t.Fatal(err)
+	}
+	answer := answerer.Next(time.Hour, nil, math.Inf(1))
+	if err := asker.Receive(time.Minute, answer); err != nil || heard.pingSent != time.Second {
+		t.Errorf("the answer is dated %v, and the ping left at 1s (%v)", heard.pingSent, err)
+	}
+	if other, _ := open(0); other.Receive(time.Second/2, answer) == nil {
+		t.Error("a connection took an echo of a ping that it cannot have sent yet")
+	}
+}
+
+func TestPostedMessagesGoAheadOfRows(t *testing.T) {
+	from, _ := open(0)
+	to, heard := open(0)
+	attachBusy(from)
+	from.Post(hurry())
+	if err := to.Receive(0, from.Next(0, nil, math.Inf(1))); err != nil {
+		t.Fatal(err)
+	}
+	if len(heard.messages) < 2 || heard.messages[0].GetHurry() == nil || heard.messages[1].GetRows() == nil {
+		t.Errorf("of %d messages, the first two are not the posted one and then rows", len(heard.messages))
+	}
+}
+
+func TestEachStepOfLatenessDoublesAStreamsTurns(t *testing.T) {
+	for steps := range LateSteps + 1 {
+		c, _ := open(0)
+		punctual, late := attachBusy(c), attachBusy(c)
+		late.stream.SetLateness(steps, false)
+		for punctual.turns < 20 {
+			c.Next(0, nil, 1e6)
+		}
+		if ratio := float64(late.turns) / float64(punctual.turns<<steps); ratio < 0.9 || ratio > 1.1 {
+			t.Errorf("a stream that is %d steps late had %d turns to another's %d", steps, late.turns, punctual.turns)
+		}
+	}
+}
+
+func TestAPeerThatNeverReadsIsDropped(t *testing.T) {
+	c, _ := open(0)
+	for range 10_000 {
+		c.PostIfRoom(hurry())
+	}
+	if err := c.Receive(0, nil); err != nil {
+		t.Fatalf("messages that may be lost filled the outbox: %v", err)
+	}
+	for range 10_000 {
+		c.Post(hurry())
+	}
+	if c.Receive(0, nil) == nil {
+		t.Error("the connection goes on taking requests, though their answers pile up")
+	}
+}
