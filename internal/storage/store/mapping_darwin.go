@@ -4,3 +4,4 @@ package store
 
 func keepSmall([]byte) {}
 func makeHuge([]byte)  {}
+func allowHuge([]byte) {}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -96,8 +97,20 @@ func (s *segment) search(prefix uint32) int {
 			return position
 		}
 	}
-	skipped, _ := slices.BinarySearch(s.entries[position:], target)
-	return position + skipped
+	return position + countBelow(s.entries[position:], target)
+}
+
+// countBelow bisects entries of which those below target come first. It has no branch to
+// mispredict, which matters in a first load: that comes in key order, and makes long runs.
+func countBelow(entries []entry, target entry) int {
+	below := 0
+	for left := len(entries); left > 0; {
+		half := (left + 1) / 2
+		_, isBelow := bits.Sub64(uint64(entries[below+half-1]), uint64(target), 0)
+		below += half & -int(isBelow)
+		left -= half
+	}
+	return below
 }
 
 // guess returns the slot of the first entry from a prefix on, or NoSlot if there is none nearby.

@@ -16,6 +16,9 @@ const (
 	// nothing until they are written, and mappings are limited: a node has at
 	// most one for each slab, and one more for each minMapping bytes of rows.
 	minMapping = 32 << 20
+	// hugeFromStart is the size from which a slab takes huge pages before they are full. That spares it
+	// 512 page faults and a copy for each, and the unused end of the last is by then under a hundredth on average.
+	hugeFromStart = 128 << 20
 	// noRecord ends the list of free records.
 	noRecord = math.MaxUint32
 	// linkBytes is the room that a free record needs to name the next.
@@ -73,7 +76,7 @@ func (s *Slab) Allocate() uint32 {
 
 // gather makes a huge page of each stretch of a mapping once it is full, which
 // spares a lookup a walk of the page tables. Asking for huge pages from the start
-// would waste the rest of each mapping's last one.
+// would waste the rest of each mapping's last one, which only a large slab can afford.
 func (s *Slab) gather() {
 	if len(s.mappings) == 0 {
 		return
@@ -157,6 +160,9 @@ func (s *Slab) reserve(size int) []byte {
 	}
 	if size > len(s.spare) {
 		s.spare = mapZeros(max(size, minMapping))
+		if size >= hugeFromStart {
+			allowHuge(s.spare)
+		}
 		s.gathered = toHugePage(s.spare)
 		s.mappings = append(s.mappings, s.spare)
 	}
