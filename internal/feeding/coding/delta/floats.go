@@ -115,6 +115,9 @@ func (f *floats) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 		w.values[i] = word
 		r.setOpen(p, i, open)
 	}
+	if r.shift == 0 {
+		return // each cell is one value, as in most rounded rows
+	}
 	stack.PopMasked(w.values, p.masks, f.mantissaBits)
 	for at, set := range p.nearZero {
 		for ; set != 0; set &= set - 1 {
