@@ -150,6 +150,16 @@ func (p *Process) signal(signal os.Signal) error {
 	return nil
 }
 
+// ID returns the server's process id, or zero if it is down.
+func (p *Process) ID() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return 0
+	}
+	return p.current.command.Process.Pid
+}
+
 // Usage is what a server has taken of its machine.
 type Usage struct {
 	CPU      time.Duration // over all its runs

@@ -26,12 +26,29 @@ func divideCores(first, count, server int) (cores, error) {
 		}
 	}
 	divided := cores{server: all[:server], client: all[server:others], others: all[others:]}
-	threads, err := procfs.AllThreads(unix.Getpid())
-	for _, thread := range threads {
-		err = errors.Join(err, divided.client.confine(thread.PID))
+	return divided, divided.client.confineSelf()
+}
+
+// confineSelf moves this process to these cores.
+func (s coreSet) confineSelf() error {
+	if len(s) > 0 {
+		runtime.GOMAXPROCS(len(s))
 	}
-	runtime.GOMAXPROCS(len(divided.client))
-	return divided, err
+	return s.confineProcess(unix.Getpid())
+}
+
+// confineProcess moves a running process to these cores. A Go program notices within a second. An id of zero is no process.
+func (s coreSet) confineProcess(id int) error {
+	if len(s) == 0 || id == 0 {
+		return nil
+	}
+	threads, err := procfs.AllThreads(id)
+	for _, thread := range threads {
+		if failure := s.confine(thread.PID); !errors.Is(failure, unix.ESRCH) { // or the thread has ended meanwhile
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 func (s coreSet) confine(thread int) error {

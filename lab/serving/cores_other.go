@@ -9,3 +9,5 @@ func divideCores(_, _, _ int) (cores, error) {
 }
 
 func (coreSet) run(start func() error) error { return start() }
+func (coreSet) confineSelf() error           { return nil }
+func (coreSet) confineProcess(int) error     { return nil }

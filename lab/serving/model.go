@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -20,8 +21,11 @@ const (
 
 const (
 	roundBits = 10
-	// finite keeps each of a word's four weights below 1.
-	finite = 0xBBFF_BBFF_BBFF_BBFF
+	// A word is four weights, each of a size from 1/32 to 1/8. Their signs and leading bits belong to the row,
+	// and the rest change with each write. So a write codes to about half its size, as in the reference workload.
+	size      = 0x2800_2800_2800_2800
+	lasting   = 0x87C0_87C0_87C0_87C0
+	transient = 0x003F_003F_003F_003F
 )
 
 // model knows what was published without storing it: a row's value follows from
@@ -61,11 +65,17 @@ func (m *model) last(id uint64) (version, round uint64) {
 
 // word returns the i-th eight bytes of a row's value.
 func word(id, round uint64, i int) uint64 {
-	mixed := ((id+1)<<16 | round<<6 | uint64(i)) * 0x9E37_79B9_7F4A_7C15 & finite
+	place := (id+1)<<16 | uint64(i)
+	mixed := size | scramble(place)&lasting | scramble(place|round<<6)&transient
 	if i == 0 {
 		return mixed>>16<<16 | round
 	}
 	return mixed
+}
+
+func scramble(x uint64) uint64 {
+	high, low := bits.Mul64(x, 0x9E37_79B9_7F4A_7C15)
+	return low ^ low>>32 ^ high
 }
 
 func value(id, round uint64) []byte {
