@@ -28,13 +28,14 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts           []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding" help:"What to measure."`
-	Size            scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory."`
+	Parts           []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding,importing" help:"What to measure."`
+	Size            scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory, and 32 times for the part importing."`
 	Rounds          int           `default:"3" help:"How often each measurement is made."`
 	Length          time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
 	Lookups         float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
 	Flooders        int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
 	Writes          int           `default:"50000" help:"Rows published a second, while rows are applied."`
+	ShardHosts      int           `default:"21" help:"The hosts of the shard, its relays included, in the part importing."`
 	Freshet         string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	Rivals          []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
 	DedicatedRelays bool          `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
@@ -97,7 +98,7 @@ func (c *Command) run(ctx context.Context, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, b.publisher.Close(), b.host.Close()) }()
 	parts := map[string]func(context.Context) error{
 		"cost": b.measureCost, "latency": b.measureLatency, "failover": b.measureFailover, "overload": b.measureOverload,
-		"feeding": b.measureFeeding,
+		"feeding": b.measureFeeding, "importing": b.measureImporting,
 	}
 	for _, name := range c.Parts {
 		if err := parts[name](ctx); err != nil {
@@ -152,6 +153,9 @@ func (b *bench) fitLayout(ctx context.Context, setting *scenario.Setting, progra
 	copies := 2 + max(len(b.Rivals), fedHosts)
 	if !setting.DedicatedRelays {
 		copies += setting.Relays
+	}
+	if slices.Contains(b.Parts, "importing") {
+		copies = max(copies, b.ShardHosts)
 	}
 	setting.Copies = map[string]int{setting.RegionNames()[0]: copies}
 	return nil

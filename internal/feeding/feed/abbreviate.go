@@ -30,6 +30,14 @@ func (n tableNumbers) abbreviate(rows *wire.Rows) {
 // numberedTables is the receiver's record of the same, in order of number.
 type numberedTables []uint64
 
+// peek returns the id that resolve will, if that succeeds. It changes nothing.
+func (n numberedTables) peek(rows *wire.Rows) uint64 {
+	if rows.Table == 0 && rows.TableNumber != 0 && uint64(rows.TableNumber) <= uint64(len(n)) {
+		return n[rows.TableNumber-1]
+	}
+	return rows.Table
+}
+
 // resolve returns the id of a message's table, or false if its number is out of turn.
 func (n *numberedTables) resolve(rows *wire.Rows) (id uint64, ok bool) {
 	number, known := uint64(rows.TableNumber), uint64(len(*n))

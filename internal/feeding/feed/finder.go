@@ -9,11 +9,12 @@ import (
 )
 
 // finder gives a decoder its bases, and remembers where they were, so that
-// each row of a block is searched for only once. No row may be removed between reset and slotsOf.
+// each row of a block is searched for only once.
 type finder struct {
 	table *rowset.Table
-	// bases holds the slots of the bases that were found, in order.
-	bases []store.Slot
+	// bases holds the slots of the bases that were found, in order. They are good until the table is next written.
+	bases  []store.Slot
+	writes uint64
 	// slots and keys are working memory.
 	slots []store.Slot
 	keys  []row.Key
@@ -21,7 +22,7 @@ type finder struct {
 
 // reset begins a block.
 func (f *finder) reset(table *rowset.Table) {
-	f.table, f.bases = table, f.bases[:0]
+	f.table, f.bases, f.writes = table, f.bases[:0], table.Writes()
 }
 
 // Find implements coding.Bases.
@@ -55,11 +56,11 @@ func (f *finder) firstLive(first, last row.Key) store.Slot {
 	return store.NoSlot
 }
 
-// slotsOf returns the likely slot of each row, and ends the block.
+// slotsOf returns the likely slot of each row.
 func (f *finder) slotsOf(table *rowset.Table, rows []row.Row) []store.Slot {
 	// A block begins with the rows that have bases. Only the rest need a search.
 	known := 0
-	if table == f.table {
+	if table == f.table && table.Writes() == f.writes {
 		for known < min(len(rows), len(f.bases)) && table.Holds(f.bases[known], rows[known].Key) {
 			known++
 		}
@@ -71,6 +72,5 @@ func (f *finder) slotsOf(table *rowset.Table, rows []row.Row) []store.Slot {
 	f.slots = append(f.slots[:0], f.bases[:known]...)
 	f.slots = slices.Grow(f.slots, len(f.keys))[:len(rows)]
 	table.Locate(f.slots[known:], f.keys)
-	f.reset(nil)
 	return f.slots
 }

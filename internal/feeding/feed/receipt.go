@@ -34,7 +34,7 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	if err != nil {
 		return err
 	}
-	rows, err := r.decode(context.Decoder, table, forwarded.Rows)
+	rows, err := r.decode(context, table, forwarded.Rows)
 	if err != nil {
 		r.receipts.failed, r.receipts.due = true, true
 		return nil
@@ -46,6 +46,11 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 		r.receipts.due = true
 	}
 	return nil
+}
+
+// ignores reports whether a message, which may be nil, belongs to a run that has failed.
+func (r *receipts) ignores(forwarded *wire.Forwarded) bool {
+	return forwarded != nil && forwarded.Run == r.run && r.failed
 }
 
 // acknowledgeAll makes a receipt due, if any block is waiting for one. It follows

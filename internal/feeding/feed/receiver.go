@@ -53,6 +53,8 @@ type Context struct {
 	// Back is the feed, if any, from this partition to the message's sender.
 	Back    *Feed
 	Decoder *coding.Decoder
+
+	ahead decodedBlock
 }
 
 // Subscribe begins a session, and returns its first message.
@@ -135,7 +137,7 @@ func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
 	if received.TableNumber != 0 {
 		block.Recent = uint64(r.promised)
 	}
-	rows, err := r.decode(context.Decoder, table, block)
+	rows, err := r.decode(context, table, block)
 	if err != nil {
 		return err
 	}
@@ -147,20 +149,6 @@ func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
 	r.apply(context, table, rows, received.Mend, block)
 	r.applied++
 	return nil
-}
-
-// decode returns the rows of a block that has no table number, if they pass its checksum.
-func (r *Receiver) decode(decoder *coding.Decoder, table *rowset.Table, block *wire.Rows) ([]row.Row, error) {
-	decoder.Recent = row.Version(block.Recent)
-	r.finder.reset(table)
-	rows, err := decoder.Decode(block.Block, table.ID(), &r.finder)
-	if err != nil {
-		return nil, err
-	}
-	if block.UpperSum != 0 && block.UpperSum != decoder.UpperSum() {
-		return nil, coding.ErrBase
-	}
-	return rows, nil
 }
 
 func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {

@@ -98,6 +98,9 @@ func (c *Copy) Unsubscribe(in *Inbound) {
 
 // handle takes one message from a peer.
 func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
+	if feed.HasBlock(message) {
+		context = c.decodeAhead(peer, context, message)
+	}
 	c.Lock()
 	defer c.Unlock()
 	if c.closed || peer.Closed() {
@@ -131,6 +134,18 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		}
 		c.followHistory(sender, before.Highest)
 	}
+}
+
+// decodeAhead decodes a block under the read lock, so that lookups need not wait for it.
+// Only the peer's own connection decodes for its session, one message at a time.
+func (c *Copy) decodeAhead(peer *Peer, context feed.Context, message *wire.Message) feed.Context {
+	c.RLock()
+	defer c.RUnlock()
+	in := c.InboundFrom(peer)
+	if c.closed || in == nil || in.Number != message.Session {
+		return context
+	}
+	return in.Receiver.DecodeAhead(context, message)
 }
 
 func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation uint64, message *wire.Message) error {

@@ -44,6 +44,7 @@ func (t *Table) Candidates(key row.Key) iter.Seq[Slot] {
 // keys nor their tombstone flags, and so costs a pass over the whole index.
 // The slots must be in ascending order, each once.
 func (t *Table) Discard(slots []Slot) {
+	t.writes++
 	t.index.removeSlots(slots)
 	for _, slot := range slots {
 		t.records.Free(uint32(slot))

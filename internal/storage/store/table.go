@@ -38,6 +38,8 @@ type Table struct {
 	tombstones int
 	// newest is at or above the version of every row.
 	newest row.Version
+	// writes counts the changes to rows.
+	writes uint64
 	// layers holds a dense table's values, by slot. They are replaced and
 	// never written to, so a reader may keep one after it lets go of its lock.
 	layers     [][]byte
@@ -60,6 +62,9 @@ func (t *Table) Len() int { return t.index.count }
 // Tombstones returns the number of rows that have no value.
 func (t *Table) Tombstones() int { return t.tombstones }
 
+// Writes returns a number that rises whenever a row is set or removed.
+func (t *Table) Writes() uint64 { return t.writes }
+
 // Bytes returns the memory that the table occupies.
 func (t *Table) Bytes() int64 {
 	return t.records.Bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live))
@@ -68,7 +73,7 @@ func (t *Table) Bytes() int64 {
 // Close empties the table. No value of a fixed-width row may be used afterwards.
 func (t *Table) Close() {
 	t.records.Close()
-	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records)}
+	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records), writes: t.writes + 1}
 }
 
 // Find returns the slot of the row with that key.
@@ -108,6 +113,7 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 	}
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
 	t.setLive(slot, value != nil)
+	t.writes++
 	t.newest = max(t.newest, version)
 	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
 }
