@@ -65,75 +65,57 @@ group:
 	SETNE escaped+48(FP)
 	RET
 
-// The speed of decoding is that of one chain: a state picks an entry, whose width says which
-// bits make the next state. So all else is kept off that chain. A state is held as two
-// parts, the entry's base and the bits, and the base is added to the table's address meanwhile.
-
-// DECODE takes the value at the given offset from the low R11 bits of R10, above which R10
-// is clear. The state is base+low. R12 keeps the greatest value.
-#define DECODE(offset, base, low) \
-	MOVL    offset(SI)(CX*4), AX                        \
-	MOVQ    (BX)(AX*8), R13                             \
-	LEAQ    (R13)(base*4), R13                          \
-	MOVBLZX Table_decode+decoding_bits(R13)(low*4), AX  \
-	SUBL    AX, R11                                     \
-	MOVBLSX Table_decode+decoding_value(R13)(low*4), AX \
-	MOVWLZX Table_decode+decoding_base(R13)(low*4), base \
-	SHRXQ   R11, R10, low                               \
-	BZHIQ   R11, R10, R10                               \
-	MOVL    AX, offset(DI)(CX*4)                        \
-	CMPL    AX, R12                                     \
-	CMOVLGT AX, R12
+// DECODE takes the value at the given offset from the low R11 bits of R10.
+// R12 keeps the greatest value.
+#define DECODE(offset, state) \
+	MOVL    offset(SI)(CX*4), AX                          \
+	MOVQ    (BX)(AX*8), R13                               \
+	MOVBLZX Table_decode+decoding_bits(R13)(state*4), DX  \
+	MOVBLSX Table_decode+decoding_value(R13)(state*4), AX \
+	MOVWLZX Table_decode+decoding_base(R13)(state*4), state \
+	MOVL    AX, offset(DI)(CX*4)                          \
+	CMPL    AX, R12                                       \
+	CMOVLGT AX, R12                                       \
+	SUBL    DX, R11                                       \
+	SHRXQ   R11, R10, AX                                  \
+	BZHIL   DX, AX, AX                                    \
+	ADDL    AX, state
 
 // func decodeGroups(s *State, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight, done int, most int32)
-TEXT ·decodeGroups(SB), NOSPLIT, $8-76
+TEXT ·decodeGroups(SB), NOSPLIT, $0-76
 	MOVQ s+0(FP), AX
 	MOVL State_first(AX), R8
 	MOVL State_second(AX), R9
-	XORL DX, DX
-	XORL R15, R15
 	MOVQ tables+8(FP), BX
 	MOVQ contexts+16(FP), SI
 	MOVQ values+24(FP), DI
+	MOVQ stack+40(FP), R15
+	MOVQ height+48(FP), R14
 	XORL CX, CX
 	XORL R12, R12
 
-	// R14 is the first of the eight bytes in R10, counted in bits. The height is R14+R11.
-	MOVQ height+48(FP), R11
-	LEAQ -56(R11), R14
-	ANDQ $-8, R14
-	SUBQ R14, R11
-
 group:
-	MOVQ  R14, AX
-	SHRQ  $3, AX
-	ADDQ  stack+40(FP), AX
-	BZHIQ R11, (AX), R10
-	DECODE(0, R8, DX)
-	DECODE(4, R9, R15)
-	DECODE(8, R8, DX)
-
-	// The next eight bytes are chosen one value early, so that they are loaded in time. At least
-	// 56 bits of them are then unread, and the last value of this group and all the next take at most 50.
-	MOVQ R11, early-8(SP)
-	DECODE(12, R9, R15)
-	MOVQ early-8(SP), AX
-	XORL $63, AX
-	ANDL $56, AX
-	ADDQ AX, R11
+	MOVQ R14, R11
+	SUBQ $57, R14
+	SHRQ $3, R14             // the first of the eight bytes that end at the top
+	MOVQ (R15)(R14*1), R10
+	SHLQ $3, R14
+	SUBQ R14, R11
+	DECODE(0, R8)
+	DECODE(4, R9)
+	DECODE(8, R8)
+	DECODE(12, R9)
+	ADDQ R11, R14
 	ADDQ $const_group, CX
-	SUBQ AX, R14
-	JLT  done
 	CMPQ CX, count+32(FP)
-	JNE  group
+	JEQ  done
+	CMPQ R14, $64
+	JGE  group
 
 done:
 	MOVQ s+0(FP), AX
-	ADDL DX, R8
-	ADDL R15, R9
 	MOVL R8, State_first(AX)
 	MOVL R9, State_second(AX)
-	ADDQ R11, R14
 	MOVQ R14, newHeight+56(FP)
 	MOVQ CX, done+64(FP)
 	MOVL R12, most+72(FP)
