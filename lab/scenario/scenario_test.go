@@ -149,3 +149,43 @@ func TestEachSicknessOutlastsTheBoundAndRunsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestChangesSayWhoJoinsAndWhoLeaves(t *testing.T) {
+	s, err := Load("direct")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Shards = 1
+	s.Faults = []Fault{
+		{Do: AddRelay, Nodes: Patterns{"europe-relay-1"}},
+		{Do: RemoveRelay, Nodes: Patterns{"europe-relay-1"}},
+		{Do: ReplaceRelay, Nodes: Patterns{"europe-relay-0-3"}},
+		{Do: Reshard, Nodes: Patterns{"europe-*"}, Shards: 2},
+	}
+	want := []string{
+		"+relay-0-3",
+		"-relay-0-1",
+		"+relay-0-4 -relay-0-3",
+		"+relay-0of2-1 +relay-0of2-2 +host-0of2-1 +relay-1of2-1 +relay-1of2-2 +host-1of2-1 -relay-0-2 -host-0-1 -relay-0-4",
+	}
+	faults, err := s.Timeline()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, fault := range faults {
+		var words []string
+		for _, node := range fault.Joining {
+			words = append(words, "+"+node.Name)
+		}
+		for _, node := range fault.Leaving {
+			words = append(words, "-"+node.Name)
+		}
+		if got := strings.ReplaceAll(strings.Join(words, " "), "europe-", ""); got != want[i] {
+			t.Errorf("%s: got %s, want %s", fault, got, want[i])
+		}
+	}
+	s.Faults = append(s.Faults, Fault{Do: Kill, Nodes: Patterns{"europe-host-0-1"}})
+	if _, err := s.Timeline(); err == nil {
+		t.Error("a fault on a node that has left was accepted")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/folder"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/report"
 	"github.com/larkfeed/freshet/lab/scenario"
@@ -44,11 +45,31 @@ func perform(t *testing.T, change func(*scenario.Scenario)) (outcome *report.Rep
 	return outcome, out
 }
 
+// sicknesses returns a stutter, and a slow card and a loss of power if they can be made here.
+func sicknesses(t *testing.T) []scenario.Fault {
+	at, length := scenario.Span{Length: 100 * time.Second}, scenario.Span{Length: 2 * time.Second, IsReal: true}
+	faults := []scenario.Fault{{At: at, Do: scenario.Stutter, Nodes: scenario.Patterns{"origin-1"}, Scale: 0.4, For: length}}
+	if !hasNamespaces() {
+		return faults
+	}
+	faults = append(faults, scenario.Fault{At: at, Do: scenario.SlowCard, Nodes: scenario.Patterns{scenario.Importer}, Scale: 0.1, For: length})
+	disk, err := folder.NewOnDevice(t.TempDir(), 1<<30)
+	if err != nil {
+		t.Log(err)
+		return faults
+	}
+	if err := disk.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return append(faults, scenario.Fault{At: at, Do: scenario.PowerLoss, Nodes: scenario.Patterns{"asia-relay-2"}, For: length})
+}
+
 func TestFreshetKeepsItsPromisesThroughFaults(t *testing.T) {
 	_, out := perform(t, func(s *scenario.Scenario) {
 		if hasNamespaces() {
 			s.Faults = append(s.Faults, scenario.Fault{Do: scenario.Cut, Links: scenario.Patterns{"training>europe"}, For: scenario.Span{Length: time.Minute}})
 		}
+		s.Faults = append(s.Faults, sicknesses(t)...)
 	})
 	var figures struct {
 		RowsChecked float64  `json:"rows_checked"`
