@@ -156,6 +156,8 @@ func describe(message *wire.Message) string {
 	case *wire.Message_Rows:
 		add(body.Rows.UpperSum != 0, "against bases")
 		add(body.Rows.Mend != nil, "that were wrong or missing")
+	case *wire.Message_Receipt:
+		add(body.Receipt.Failed, "failed")
 	case *wire.Message_Progress:
 		progress := body.Progress
 		add(progress.Advance == 0, "still at %d", progress.From)
