@@ -73,12 +73,13 @@ func load(b *testing.B, p plan) *cluster {
 	must(b, err)
 	c.Cluster, err = local.Start(local.Plan{
 		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: p.regions, Shards: 1, Copies: max(p.hosts, 1),
-		Dedicated: true, Budget: unlimited, TLS: p.tls,
+		Dedicated: true, Budget: unlimited, TLS: p.tls, NoInit: true,
 		Settings: fmt.Sprintf("cluster: bench\nstaleness: {target: %v, bound: %v}\ntables: [{name: %s, format: %s, dimension: %d}]\n%s",
 			c.real(10*time.Minute), c.real(15*time.Minute), table.Name, table.Format, table.Dimension, p.settings),
 	})
 	must(b, err)
 	b.Cleanup(c.Stop)
+	c.begin()
 	c.model, err = workload.NewModel(p.workload, p.bytes, 1, workload.Slice{})
 	must(b, err)
 	for _, host := range c.Hosts {
@@ -92,6 +93,21 @@ func load(b *testing.B, p plan) *cluster {
 	c.converge()
 	c.setBudgets(p.budget)
 	return c
+}
+
+// begin does as `freshet init`, unless the release that is measured is from before that command.
+func (c *cluster) begin() {
+	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	defer cancel()
+	must(c.b, c.Await(ctx, func() error {
+		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := client.Init(attempt, local.Addresses(c.Origins), client.InitOptions{}, c.As(trust.Operator))
+		if errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		}
+		return err
+	}))
 }
 
 func (c *cluster) real(model time.Duration) time.Duration {
