@@ -64,6 +64,8 @@ type Conn struct {
 	credit layerCredit
 	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
 	promisedAge time.Duration
+	// restUntil is for RestUntil.
+	restUntil time.Duration
 
 	mu sync.Mutex
 	// outbox is the small messages that go ahead of rows.

@@ -72,6 +72,7 @@ func (c *Conn) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 			if c.options.Serving && message.GetDigests() != nil {
 				size = goal // few bytes, but a frame's worth of work
 			}
+			c.noteForRest(now, message)
 			c.credit.spend(len(message.GetPiece().GetData()))
 			if message.GetProgress() != nil {
 				frame.Echo = turn.Ping

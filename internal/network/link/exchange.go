@@ -47,6 +47,7 @@ type Remote struct{ Name, Site, Address string }
 type peer interface {
 	Receive(now time.Duration, frame []byte) error
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
+	RestUntil() time.Duration
 	Weight() int
 	Close()
 }

@@ -77,6 +77,8 @@ func (p *talk) Receive(_ time.Duration, frame []byte) error {
 	return nil
 }
 
+func (p *talk) RestUntil() time.Duration { return 0 }
+
 func (p *talk) Weight() int {
 	if p.backlog {
 		return 4

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
@@ -155,6 +156,9 @@ func (s *session) send() error {
 		case <-s.wake:
 		case <-s.socket.ctx.Done():
 			return s.socket.ctx.Err()
+		}
+		if rest := s.peer.RestUntil() - clock.Now(); rest > 0 {
+			time.Sleep(rest)
 		}
 	}
 }
