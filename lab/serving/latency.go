@@ -4,85 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/larkfeed/freshet/lab/cluster"
-	"github.com/larkfeed/freshet/lab/scenario"
 )
 
 // A chore is other work that a host does while it answers. It sets the work
 // going, and returns a function that lasts as long as the work does.
 type chore func(context.Context) (meanwhile func() error, err error)
 
-// measureLatency times lookups on the plain host, and then on a relay that has taken its place on its cores.
+// measureLatency times the same stream of lookups beside each chore, in turn.
 func (b *bench) measureLatency(ctx context.Context) error {
-	plain, err := b.timeChores(ctx)
-	if err != nil {
-		return err
-	}
-	node := b.cluster.Nodes[slices.IndexFunc(b.cluster.Nodes, func(n *cluster.Node) bool { return n.Role == scenario.Relay })]
-	if !node.Serves() {
-		return nil
-	}
-	b.say("now %s, which imports too", node.Name)
-	if err := b.move(ctx, b.cores.others); err != nil {
-		return err
-	}
-	relay, err := b.startSpare(ctx, node, b.cores.server)
-	if err != nil {
-		return err
-	}
-	defer relay.host.Close()
-	importing, err := relay.timeChores(ctx)
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{"quiet", "applying"} {
-		b.say("%-12s the relay's p99 is %.2f times the plain host's", name, float64(importing[name].quantile(0.99))/float64(plain[name].quantile(0.99)))
-	}
-	b.cursor = relay.cursor
-	if err := relay.move(ctx, b.cores.others); err != nil {
-		return err
-	}
-	return b.move(ctx, b.cores.server)
-}
-
-// move starts the host again on other cores, and waits until it has caught up.
-func (b *bench) move(ctx context.Context, to coreSet) error {
-	b.node.Kill()
-	if err := to.run(b.node.Start); err != nil {
-		return err
-	}
-	return b.awaitLevel(ctx)
-}
-
-// timeChores times the same stream of lookups beside each chore, in turn.
-func (b *bench) timeChores(ctx context.Context) (map[string]latencies, error) {
-	chores := map[string]chore{"quiet": b.quiet, "applying": b.applying, "catching up": b.catchingUp}
 	names := []string{"quiet", "applying", "catching up"}
-	pooled := map[string]latencies{}
+	chores := []chore{b.quiet, b.applying, b.catchingUp}
+	pooled := make([]latencies, len(chores))
 	for range b.Rounds {
-		for _, name := range names {
-			meanwhile, err := chores[name](ctx)
+		for i, begin := range chores {
+			meanwhile, err := begin(ctx)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			seen, err := b.timeLookups(ctx, b.host, meanwhile)
 			if err != nil {
-				return nil, fmt.Errorf("%s: %w", name, err)
+				return fmt.Errorf("%s: %w", names[i], err)
 			}
-			pooled[name] = append(pooled[name], seen...)
-			b.say("%-12s %v, memory %.3f", name, seen, b.memory(b.node.Usage().Resident))
+			pooled[i] = append(pooled[i], seen...)
+			b.say("%-12s %v, memory %.3f", names[i], seen, b.memory(b.node.Usage().Resident))
 			if err := b.rest(ctx); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	for _, name := range names {
-		b.say("all rounds: %-12s %v: p99 is %.2f times quiet", name, pooled[name], float64(pooled[name].quantile(0.99))/float64(pooled["quiet"].quantile(0.99)))
+	for i, name := range names {
+		b.say("all rounds: %-12s %v: p99 is %.2f times quiet", name, pooled[i], float64(pooled[i].quantile(0.99))/float64(pooled[0].quantile(0.99)))
 	}
-	return pooled, nil
+	return nil
 }
 
 func (b *bench) quiet(context.Context) (func() error, error) {
