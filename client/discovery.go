@@ -35,7 +35,7 @@ type server struct {
 	connection *grpc.ClientConn
 	options    []grpc.DialOption
 	ready      atomic.Bool               // by a relay's latest word
-	shunned    atomic.Pointer[time.Time] // until when, after it failed or stalled
+	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
 
 	// Only discovery touches these.
 	shard  span

@@ -19,9 +19,9 @@ const (
 	// maxCopies is the most hosts asked for one row, so that a region that
 	// refuses everything does not multiply its own load by its size.
 	maxCopies = 4
-	// shunFor is how long a host that failed or stalled is asked last. After that
+	// avoidFor is how long a host that failed or stalled is asked last. After that
 	// one lookup tries it, and the rest follow only if that is answered in time.
-	shunFor = time.Second
+	avoidFor = time.Second
 )
 
 // lookup is one call of Reader.Lookup. Only the calling goroutine touches it.
@@ -43,7 +43,9 @@ type request struct {
 	positions []int     // in the lookup
 	asked     []*server // for these rows so far; the last is this request's
 	sent      time.Time
-	hedged    bool // the rows have been passed on to other hosts
+	hedged    bool // the rows have been passed on passed on to other hosts
+	// unplaced is the positions for which there was no other host at the time.
+	unplaced []int
 
 	answer *Rows
 	err    error
@@ -84,8 +86,8 @@ func (l *lookup) run(ctx context.Context) error {
 	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(all), errors.Join(append(l.failures, ctx.Err())...))
 }
 
-// ask sends each unanswered row to the best of its hosts that was not asked before.
-func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
+// ask sends each unanswered row to the best of its hosts that was not asked before. It returns those that have none.
+func (l *lookup) ask(ctx context.Context, positions []int, before []*server) (unplaced []int) {
 	table, now := l.rows.Table.id(), time.Now()
 	chosen := map[partition.ID]*server{}
 	shares := map[*server][]int{}
@@ -109,6 +111,7 @@ func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
 			l.send(ctx, &request{positions: share, sent: now, asked: append(slices.Clip(before), host)})
 		}
 	}
+	return shares[nil]
 }
 
 // choose prefers hosts that are thought to be well, and spreads lookups evenly over them.
@@ -116,7 +119,7 @@ func (l *lookup) ask(ctx context.Context, positions []int, before []*server) {
 func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server {
 	var well, doubtful []*server
 	for _, host := range l.routes.holders[p] {
-		switch until := host.shunned.Load(); {
+		switch until := host.avoidUntil.Load(); {
 		case slices.Contains(before, host):
 		case host.ready.Load() && (until == nil || now.After(*until)):
 			well = append(well, host)
@@ -144,8 +147,8 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	for j, i := range r.positions {
 		ids[j] = l.rows.IDs[i]
 	}
-	if r.host().shunned.Load() != nil {
-		r.host().shun(r.sent)
+	if r.host().avoidUntil.Load() != nil {
+		r.host().avoid(r.sent)
 	}
 	l.waiting = append(l.waiting, r)
 	table, finished := l.rows.Table, l.finished
@@ -185,12 +188,17 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		if status.Code(r.err) == codes.Unavailable {
 			l.unreachable = append(l.unreachable, r.host())
 		}
-		l.passOn(ctx, r)
+		if r.hedged {
+			// It was slow before it failed. Only now has its host become one to dial afresh.
+			l.ask(ctx, r.unplaced, r.asked)
+		} else {
+			l.passOn(ctx, r)
+		}
 		return
 	}
 	l.patience.learn(time.Since(r.sent), l.heft())
-	if !r.hedged && r.host().shunned.Load() != nil {
-		r.host().shunned.Store(nil)
+	if !r.hedged && r.host().avoidUntil.Load() != nil {
+		r.host().avoidUntil.Store(nil)
 	}
 	for j, i := range r.positions {
 		if l.rows.Hosts[i] == "" {
@@ -206,12 +214,12 @@ func (l *lookup) passOn(ctx context.Context, r *request) {
 		return
 	}
 	r.hedged = true
-	r.host().shun(time.Now())
-	l.ask(ctx, r.positions, r.asked)
+	r.host().avoid(time.Now())
+	r.unplaced = l.ask(ctx, r.positions, r.asked)
 }
 
 func (l *lookup) heft() time.Duration { return heft(l.rows.Table, len(l.rows.IDs)) }
 
-func (s *server) shun(now time.Time) { s.shunned.Store(new(now.Add(shunFor))) }
+func (s *server) avoid(now time.Time) { s.avoidUntil.Store(new(now.Add(avoidFor))) }
 
 func (r *request) host() *server { return r.asked[len(r.asked)-1] }

@@ -22,7 +22,7 @@ _LINGER = 3.0
 class Host:
     node: Node
     ready: bool = False  # by a relay's latest word
-    shunned: float = 0  # until when, after it failed or stalled; zero once it has answered in time
+    avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
     partitions: range = range(0)
     listed: float = 0
 

@@ -20,7 +20,7 @@ _random = random.SystemRandom()
 #: The most hosts asked for one row, so that a region that refuses everything does not multiply its own load.
 _MAX_COPIES = 4
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
-_SHUN_FOR = 1.0
+_AVOID_FOR = 1.0
 #: A large lookup goes in waves of this size, since a host refuses once too many answers wait for the network.
 _WAVE_ROWS, _WAVE_BYTES = 1 << 16, 16 << 20
 
@@ -52,6 +52,7 @@ class _Request:
     asked: tuple[Host, ...]  # for these rows so far; the last is this request's
     sent: float = field(default_factory=time.monotonic)
     hedged: bool = False  # the rows have been passed on to another host
+    unplaced: bool = False  # there was no other host at the time
 
 
 class Lookup:
@@ -112,12 +113,13 @@ class Lookup:
                     self._pass_on(request)
                 slow = time.monotonic() + patience
 
-    def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> None:
+    def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
+        """Returns whether there was a host to ask."""
         host = self._choose(holders, before)
         if host is None:
-            return
-        if host.shunned:
-            host.shunned = time.monotonic() + _SHUN_FOR
+            return False
+        if host.avoid_until:
+            host.avoid_until = time.monotonic() + _AVOID_FOR
         request = _Request(positions, holders, (*before, host))
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
         try:
@@ -126,9 +128,10 @@ class Lookup:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)
             self._pass_on(request)
-            return
+            return True
         self._waiting[call] = request
         call.add_done_callback(self._finished.put)
+        return True
 
     def _choose(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> Host | None:
         """Prefers hosts that are thought to be well. The last resort is to dial afresh those that were out of reach:
@@ -136,7 +139,7 @@ class Lookup:
         """
         now = time.monotonic()
         left = [host for host in holders if host not in before] if len(before) < _MAX_COPIES else []
-        well = [host for host in left if host.ready and now > host.shunned]
+        well = [host for host in left if host.ready and now > host.avoid_until]
         choices = well or left or [host for host in self._unreachable if before.count(host) == 1]
         return _random.choice(choices) if choices else None
 
@@ -160,17 +163,21 @@ class Lookup:
         else:
             self._patience.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:
-                host.shunned = 0
+                host.avoid_until = 0
             return
-        self._pass_on(request)
+        if request.unplaced and not self._answered(request):
+            # It was slow before it failed. Only now has its host become one to dial afresh.
+            self._ask(request.positions, request.holders, request.asked)
+        else:
+            self._pass_on(request)
 
     def _pass_on(self, request: _Request) -> None:
         """Asks another host for the rows of a request that failed or is slow."""
         if not request.hedged:
             request.hedged = True
-            request.asked[-1].shunned = time.monotonic() + _SHUN_FOR
+            request.asked[-1].avoid_until = time.monotonic() + _AVOID_FOR
             if not self._answered(request):
-                self._ask(request.positions, request.holders, request.asked)
+                request.unplaced = not self._ask(request.positions, request.holders, request.asked)
 
     def _answered(self, request: _Request) -> bool:
         """Rows that are asked for together stay together, so the first speaks for all."""
