@@ -170,7 +170,8 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	})
 	for err == nil {
 		var answer *freshetv1.PublishToGroupResponse
-		if answer, err = stream.Recv(); !leader.Transient(err) {
+		answer, err = stream.Recv()
+		if !leader.Transient(err) {
 			err = l.answer(answer, err)
 		}
 	}

@@ -59,7 +59,8 @@ func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source) error
 	}
 	progress, stop := showProgress()
 	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress}.Run(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	columns := newColumns()

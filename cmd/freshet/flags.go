@@ -22,7 +22,8 @@ type tlsFlags struct {
 
 // AfterApply is called once the command line is parsed.
 func (f *tlsFlags) AfterApply() (err error) {
-	if f.credentials, err = trust.Load(f.TLS); err != nil {
+	f.credentials, err = trust.Load(f.TLS)
+	if err != nil {
 		return fmt.Errorf("--tls: %w", err)
 	}
 	f.dialOption = f.credentials.DialOption()

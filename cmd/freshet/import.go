@@ -29,7 +29,8 @@ func (*importCommand) Help() string {
 func (c *importCommand) Run(ctx context.Context) (err error) {
 	var rate config.Rate
 	if c.Rate != "" {
-		if rate, err = config.ParseRate(c.Rate); err != nil {
+		rate, err = config.ParseRate(c.Rate)
+		if err != nil {
 			return fmt.Errorf("--rate: %w", err)
 		}
 	}
@@ -50,7 +51,8 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		job.Open = c.openWriter
 	}
 	outcomes, err := job.Run(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	columns := newColumns()

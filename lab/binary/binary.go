@@ -80,7 +80,8 @@ func writeOverlay(ctx context.Context, folder string) (string, error) {
 		return "", fmt.Errorf("%s has changed: teach lab/binary where time.Now reads the clock", original)
 	}
 	text := strings.NewReplacer(reading, shifted, "\npackage time\n", imports).Replace(string(source)) + offset
-	if folder, err = os.MkdirTemp(folder, "overlay"); err != nil {
+	folder, err = os.MkdirTemp(folder, "overlay")
+	if err != nil {
 		return "", err
 	}
 	patched, overlay := filepath.Join(folder, "time.go"), filepath.Join(folder, "overlay.json")

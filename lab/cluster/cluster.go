@@ -80,7 +80,8 @@ func Start(options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start() (err error) {
-	if c.Operator, err = c.options.Network.AddClient(scenario.TrainingSite); err != nil {
+	c.Operator, err = c.options.Network.AddClient(scenario.TrainingSite)
+	if err != nil {
 		return err
 	}
 	for _, planned := range slices.Concat(c.options.Setting.Nodes(), c.options.Joining) {
@@ -95,7 +96,8 @@ func (c *Cluster) start() (err error) {
 	if err := c.Certs.Make(context.Background(), c.options.Program, c.configPath()); err != nil {
 		return err
 	}
-	if c.As, err = c.Certs.Roles(); err != nil {
+	c.As, err = c.Certs.Roles()
+	if err != nil {
 		return err
 	}
 	if err := c.Change(nil, c.Find(c.options.Joining)); err != nil {

@@ -34,7 +34,8 @@ func (c *Cluster) await(ctx context.Context, test func(*freshetv1.StatusResponse
 	for {
 		status, err := c.Status(ctx)
 		if err == nil {
-			if err = test(status); err == nil {
+			err = test(status)
+			if err == nil {
 				return nil
 			}
 		}

@@ -67,10 +67,12 @@ func newDevice(scratch string, bytes int64) (*device, error) {
 	// The device is a new one, so that a limit which a killed lab leaves on it meets none of the machine's own.
 	const anyNumber = -1
 	d := &device{}
-	if d.number, err = controlLoops(unix.LOOP_CTL_ADD, anyNumber); err != nil {
+	d.number, err = controlLoops(unix.LOOP_CTL_ADD, anyNumber)
+	if err != nil {
 		return nil, err
 	}
-	if d.file, err = os.OpenFile(d.path(), os.O_RDWR, 0); err != nil {
+	d.file, err = os.OpenFile(d.path(), os.O_RDWR, 0)
+	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	config := unix.LoopConfig{Fd: uint32(image.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}

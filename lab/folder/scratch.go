@@ -14,7 +14,8 @@ const sweep = `read -r _; rm -rf "$0" 2>/dev/null || { sleep 2; rm -rf "$0"; }`
 
 // Scratch makes a temporary folder that goes away even if this process is killed.
 func Scratch() (path string, remove func() error, err error) {
-	if path, err = os.MkdirTemp("", "freshet-lab-"); err != nil {
+	path, err = os.MkdirTemp("", "freshet-lab-")
+	if err != nil {
 		return "", nil, err
 	}
 	sweeper := exec.Command("sh", "-c", sweep, path)

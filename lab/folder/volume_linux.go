@@ -55,10 +55,12 @@ func (f *Folder) Fill() (undo func() error, err error) {
 	}
 	var space unix.Statfs_t
 	for range 1000 { // the kernel refuses if the server has written more meanwhile
-		if err = unix.Statfs(f.Path, &space); err != nil {
+		err = unix.Statfs(f.Path, &space)
+		if err != nil {
 			return nil, err
 		}
-		if err = f.resize(max(space.Blocks-space.Bfree, 1)); err == nil {
+		err = f.resize(max(space.Blocks-space.Bfree, 1))
+		if err == nil {
 			return func() error { return f.resize(space.Blocks) }, nil
 		}
 	}

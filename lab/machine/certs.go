@@ -39,7 +39,8 @@ func (m *MakeCerts) Run(ctx context.Context) error {
 		return err
 	}
 	path := filepath.Join(scratch, "freshet.yaml")
-	if err = config.Write(path); err == nil {
+	err = config.Write(path)
+	if err == nil {
 		err = m.Certs.Make(ctx, m.Freshet, path)
 	}
 	return errors.Join(err, os.RemoveAll(scratch))

@@ -68,7 +68,8 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, uplink.Close()) }()
 	for _, s := range n.servers {
-		if s.record, err = create(n.Out, header{Node: s.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites}); err != nil {
+		s.record, err = create(n.Out, header{Node: s.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites})
+		if err != nil {
 			return err
 		}
 		sites = nil // the bytes are the machine's, so only the first record has them

@@ -43,16 +43,20 @@ func (l Layout) LoadScenario(name string) (*scenario.Scenario, error) {
 
 // Load reads the plan's files, and makes its folder.
 func (p Plan) Load() (s *scenario.Scenario, laws *workload.Workload, roster cluster.Roster, err error) {
-	if s, err = p.LoadScenario(p.Scenario); err != nil {
+	s, err = p.LoadScenario(p.Scenario)
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	if _, err = s.Timeline(); err != nil {
+	_, err = s.Timeline()
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	if laws, err = s.LoadWorkload(); err != nil {
+	laws, err = s.LoadWorkload()
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	if roster, err = cluster.ReadRoster(p.Roster, s.Setting); err != nil {
+	roster, err = cluster.ReadRoster(p.Roster, s.Setting)
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	return s, laws, roster, os.MkdirAll(p.Out, 0o755)

@@ -106,7 +106,8 @@ func (s *sites) divert(end entrance, impairment Impairment) (Undo, error) {
 		rule := netlink.NewRule()
 		rule.IifName, rule.Priority = end.device, entrancePriority
 		var err error
-		if line, err = newLine(end.site, rule, len(s.lines)+len(s.pathLines), s.seed); err != nil {
+		line, err = newLine(end.site, rule, len(s.lines)+len(s.pathLines), s.seed)
+		if err != nil {
 			return nil, err
 		}
 		s.lines[end] = line

@@ -32,7 +32,8 @@ var settings = map[string]string{
 func newNamespace() (*namespace, error) {
 	space := &namespace{file: netns.None()}
 	err := away(func() (err error) {
-		if space.file, err = netns.New(); err != nil {
+		space.file, err = netns.New()
+		if err != nil {
 			return fmt.Errorf("%w (%v)", ErrNotPermitted, err)
 		}
 		for name, value := range settings {
@@ -40,7 +41,8 @@ func newNamespace() (*namespace, error) {
 				return fmt.Errorf("%w (%v)", ErrNotPermitted, err)
 			}
 		}
-		if space.Handle, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		space.Handle, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+		if err != nil {
 			return err
 		}
 		_, err = space.raise("lo")
@@ -90,10 +92,12 @@ func (n *namespace) join(name string, peer *namespace, peerName string) (near, f
 	if err := n.LinkAdd(cable); err != nil {
 		return nil, nil, fmt.Errorf("add device %s: %w", name, err)
 	}
-	if near, err = n.raise(name); err != nil {
+	near, err = n.raise(name)
+	if err != nil {
 		return nil, nil, err
 	}
-	if far, err = peer.raise(peerName); err != nil {
+	far, err = peer.raise(peerName)
+	if err != nil {
 		return nil, nil, err
 	}
 	return near, far, errors.Join(n.awaitCarrier(name), peer.awaitCarrier(peerName))

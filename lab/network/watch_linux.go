@@ -71,11 +71,13 @@ func (s *sites) Watch(ctx context.Context, epoch time.Time, every time.Duration,
 	err := gob.NewEncoder(input).Encode(order)
 	for readings := gob.NewDecoder(output); err == nil; {
 		var reading Reading
-		if err = readings.Decode(&reading); err == nil {
+		err = readings.Decode(&reading)
+		if err == nil {
 			record(reading)
 		}
 	}
-	if err = errors.Join(err, output.Close(), watcher.Wait()); ctx.Err() == nil {
+	err = errors.Join(err, output.Close(), watcher.Wait())
+	if ctx.Err() == nil {
 		return fmt.Errorf("watch the links: %w", err)
 	}
 	return nil

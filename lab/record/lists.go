@@ -59,7 +59,8 @@ func (l *lists[T]) place(list int, items []T) {
 func (l *lists[T]) compact(list int, grown []T, prune func([]T) []T) {
 	kept, room := make([][]T, len(l.spans)), 0
 	for i := range kept {
-		if kept[i] = l.of(i); i == list {
+		kept[i] = l.of(i)
+		if i == list {
 			kept[i] = grown
 		}
 		kept[i] = prune(kept[i])

@@ -151,7 +151,8 @@ func (s *Server) Scan(ctx context.Context, table string, batch func([]traffic.An
 			}
 			batch(answers)
 		}
-		if cursor = next; cursor == 0 {
+		cursor = next
+		if cursor == 0 {
 			return nil
 		}
 	}

@@ -56,7 +56,8 @@ func Names() []string {
 func Load(name string) (*Scenario, error) {
 	text, err := shipped.ReadFile("scenarios/" + name + ".yaml")
 	if err != nil {
-		if text, err = os.ReadFile(name); err != nil {
+		text, err = os.ReadFile(name)
+		if err != nil {
 			return nil, fmt.Errorf("no scenario %q: give a file's path, or one of %s", name, strings.Join(Names(), ", "))
 		}
 	}

@@ -176,7 +176,8 @@ func (s Span) Real(setting Setting) time.Duration { return setting.Real(s.Model(
 func (s *Span) UnmarshalText(text []byte) (err error) {
 	length, isReal := strings.CutSuffix(string(text), " real")
 	s.IsReal = isReal
-	if s.Length, err = time.ParseDuration(length); err != nil || s.Length < 0 {
+	s.Length, err = time.ParseDuration(length)
+	if err != nil || s.Length < 0 {
 		return fmt.Errorf(`%q is not a length of time: write it like "30m" or "20s real"`, text)
 	}
 	return nil

@@ -21,7 +21,8 @@ func divideCores(first, count, server int) (cores, error) {
 	}
 	var all coreSet
 	for core := first; core < first+count; core++ {
-		if all = append(all, core); core < 0 || !allowed.IsSet(core) {
+		all = append(all, core)
+		if core < 0 || !allowed.IsSet(core) {
 			return cores{}, fmt.Errorf("cores %d to %d are not all available", first, first+count-1)
 		}
 	}

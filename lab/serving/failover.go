@@ -40,7 +40,8 @@ func (b *bench) measureFailover(ctx context.Context) error {
 				time.Sleep(b.Length)
 				return errors.Join(err, fault.undo(), b.awaitLevel(ctx))
 			})
-			if err = errors.Join(err, reader.Close()); err != nil {
+			err = errors.Join(err, reader.Close())
+			if err != nil {
 				return fmt.Errorf("%s: %w", fault.name, err)
 			}
 			b.say("%-12s %v, none failed", fault.name, seen)
@@ -51,7 +52,8 @@ func (b *bench) measureFailover(ctx context.Context) error {
 
 // dialHosts returns a reader that has been seen to use the host under test and another, so that the fault will strike it.
 func (b *bench) dialHosts(ctx context.Context) (reader traffic.FreshetReader, err error) {
-	if reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site), b.cluster.As.Reader); err != nil {
+	reader, err = traffic.DialReader(ctx, b.cluster.Addresses(scenario.Relay, b.node.Site), b.cluster.As.Reader)
+	if err != nil {
 		return reader, err
 	}
 	answered := map[string]bool{}

@@ -42,7 +42,8 @@ func (b *bench) feed(ctx context.Context, added []*bench) error {
 			err = publish()
 		}
 		for _, each := range append(added, b) {
-			if each.cursor = b.cursor; err == nil {
+			each.cursor = b.cursor
+			if err == nil {
 				err = each.awaitLevel(ctx)
 			}
 		}

@@ -43,7 +43,8 @@ func (b *bench) measureImporting(ctx context.Context) (err error) {
 		return errors.New("the part `importing` needs relays that serve: leave out --dedicated-relays, and use a program that has them")
 	}
 	m := &importing{bench: b, relay: relays[0], otherRelay: relays[1]}
-	if m.relayClient, err = traffic.DialHost(ctx, m.relay.Machine.Address, b.cluster.As.Reader); err != nil {
+	m.relayClient, err = traffic.DialHost(ctx, m.relay.Machine.Address, b.cluster.As.Reader)
+	if err != nil {
 		return err
 	}
 	defer m.relayClient.Close()
@@ -107,7 +108,8 @@ func (m *importing) compare(ctx context.Context, name string, backlog bool, work
 			return err
 		}
 		plain = append(plain, seen...)
-		if seen, err = m.takeTurn(ctx, m.relay, m.relayClient, work); err != nil {
+		seen, err = m.takeTurn(ctx, m.relay, m.relayClient, work)
+		if err != nil {
 			return err
 		}
 		relay = append(relay, seen...)

@@ -111,20 +111,23 @@ func (c *Command) run(ctx context.Context, out io.Writer) (err error) {
 
 func (b *bench) start(ctx context.Context) error {
 	direct, err := scenario.Load("direct")
-	if err = errors.Join(err, os.MkdirAll(b.Out, 0o755)); err != nil {
+	err = errors.Join(err, os.MkdirAll(b.Out, 0o755))
+	if err != nil {
 		return err
 	}
 	direct.Regions, direct.Shards, direct.Speed = 1, 1, 1
 	program := b.Freshet
 	if program == "" {
-		if program, err = binary.Build(ctx, binary.Freshet, b.scratch, false); err != nil {
+		program, err = binary.Build(ctx, binary.Freshet, b.scratch, false)
+		if err != nil {
 			return err
 		}
 	}
 	if err := b.fitLayout(ctx, &direct.Setting, program); err != nil {
 		return err
 	}
-	if b.cores, err = divideCores(b.FirstCore, b.Cores, b.HostCores); err != nil {
+	b.cores, err = divideCores(b.FirstCore, b.Cores, b.HostCores)
+	if err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
 	}
 	return b.cores.others.run(func() (err error) {
@@ -170,13 +173,15 @@ func (b *bench) load(ctx context.Context) (err error) {
 	}
 	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving", b.cluster.As.Trainer); err != nil {
+	b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving", b.cluster.As.Trainer)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(b.write(ctx, b.model.rows()), b.refill()); err != nil {
 		return err
 	}
-	if b.host, err = traffic.DialHost(dialling, b.node.Machine.Address, b.cluster.As.Reader); err != nil {
+	b.host, err = traffic.DialHost(dialling, b.node.Machine.Address, b.cluster.As.Reader)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(b.awaitLevel(ctx), b.rest(ctx)); err != nil {

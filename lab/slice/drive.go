@@ -56,7 +56,8 @@ func (d *Drive) Run(ctx context.Context) error {
 	}
 	d.roster = roster
 	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
-	if d.as, err = d.Certs.Roles(); err != nil {
+	d.as, err = d.Certs.Roles()
+	if err != nil {
 		return err
 	}
 	// Every slice asks, and only the first to do so changes anything.

@@ -48,12 +48,14 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		})
 		return s.calls.Watch(publisher), err
 	}
-	if s.traffic, err = traffic.New(options); err != nil {
+	s.traffic, err = traffic.New(options)
+	if err != nil {
 		return err
 	}
-	if s.origin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
+	s.origin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
 		return traffic.DialOrigin(ctx, origins, from, s.cluster.As.Trainer)
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return s.connectReaders(ctx)

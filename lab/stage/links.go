@@ -26,7 +26,8 @@ func (s *stage) buildNetwork() (err error) {
 	}
 	s.cleanups = append(s.cleanups, s.network.Close)
 	for _, site := range append([]string{scenario.TrainingSite}, s.RegionNames()...) {
-		if s.clients[site], err = s.network.AddClient(site); err != nil {
+		s.clients[site], err = s.network.AddClient(site)
+		if err != nil {
 			return err
 		}
 	}

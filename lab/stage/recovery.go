@@ -129,7 +129,8 @@ func (r *review) reviewRise(began time.Duration) {
 	var raised time.Duration
 	for at := began; at+time.Minute <= r.to; at += time.Minute {
 		above := r.result.Numbers(at, at+time.Minute).MeanStaleness - usual
-		if rise = max(rise, above); above > max(usual/10, 1) {
+		rise = max(rise, above)
+		if above > max(usual/10, 1) {
 			raised += time.Minute
 		}
 	}

@@ -20,7 +20,8 @@ func (s *stage) startRedis(ctx context.Context, options traffic.Options) error {
 	options.Connect = func(context.Context, string) (traffic.Client, error) {
 		return s.calls.Watch(traffic.ExactClient{Publisher: primary, Tables: options.Workload.Tables}), nil
 	}
-	if s.traffic, err = traffic.New(options); err != nil {
+	s.traffic, err = traffic.New(options)
+	if err != nil {
 		return err
 	}
 	s.origin = primary

@@ -114,7 +114,8 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err := s.fitLayout(ctx); err != nil {
 		return err
 	}
-	if s.timeline, err = s.Timeline(); err != nil {
+	s.timeline, err = s.Timeline()
+	if err != nil {
 		return err
 	}
 	if cores := float64(runtime.NumCPU()); float64(s.Size)*s.Speed > cores*bytesPerCore {

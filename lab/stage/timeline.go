@@ -48,7 +48,8 @@ func (s *stage) leaveOut(why string, impossible func(scenario.Fault) bool) error
 			kinds = append(kinds, fault.Do)
 		}
 	}
-	if slices.Sort(kinds); len(kinds) > 0 {
+	slices.Sort(kinds)
+	if len(kinds) > 0 {
 		s.note("the faults %v were left out: %s", slices.Compact(kinds), why)
 	}
 	s.timeline = slices.DeleteFunc(s.timeline, impossible)

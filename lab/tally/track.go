@@ -106,7 +106,8 @@ func (c *Cell) p99() float64 {
 	above := c.Rows / 100
 	served := func(above int64) float64 {
 		for bin, rows := range slices.Backward(c.Stale) {
-			if above -= rows; above < 0 {
+			above -= rows
+			if above < 0 {
 				return min(firstBin*math.Pow(binRatio, float64(bin)), c.Worst.Seconds())
 			}
 		}

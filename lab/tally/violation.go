@@ -48,7 +48,8 @@ const keptViolations = 20
 
 // Violate notes a breach of a promise.
 func (r *Result) Violate(promise Promise, at time.Duration, text string) {
-	if r.Breaches[promise]++; r.Breaches[promise] <= keptViolations {
+	r.Breaches[promise]++
+	if r.Breaches[promise] <= keptViolations {
 		r.Violations = append(r.Violations, Violation{Promise: promise, At: at, Text: text})
 	}
 }

@@ -21,7 +21,8 @@ func (t *Traffic) scanInTurn(ctx context.Context, r *region, length time.Duratio
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		if members = t.members(r); len(members) > 0 {
+		members = t.members(r)
+		if len(members) > 0 {
 			t.sampleWhole(ctx, members[turn%len(members)])
 		}
 	}

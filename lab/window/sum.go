@@ -59,7 +59,8 @@ func nextMoment(cursors []cursor, at time.Duration) (next time.Duration, more bo
 	var running bool
 	for i := range cursors {
 		c := &cursors[i]
-		if c.advance(at); c.passed == len(c.samples) {
+		c.advance(at)
+		if c.passed == len(c.samples) {
 			continue
 		}
 		switch read := c.samples[c.passed].middle(); {

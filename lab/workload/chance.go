@@ -114,7 +114,8 @@ func newUrn(count int, weight func(index int) float64) urn {
 	var light, heavy []uint32
 	for i := range left {
 		u.slots[i] = slot{keep: 1, other: uint32(i)}
-		if left[i] *= float64(count) / u.total; left[i] < 1 {
+		left[i] *= float64(count) / u.total
+		if left[i] < 1 {
 			light = append(light, uint32(i))
 		} else {
 			heavy = append(heavy, uint32(i))
@@ -124,7 +125,8 @@ func newUrn(count int, weight func(index int) float64) urn {
 		taker, giver := light[len(light)-1], heavy[len(heavy)-1]
 		light = light[:len(light)-1]
 		u.slots[taker] = slot{keep: float32(left[taker]), other: giver}
-		if left[giver] -= 1 - left[taker]; left[giver] < 1 {
+		left[giver] -= 1 - left[taker]
+		if left[giver] < 1 {
 			light, heavy = append(light, giver), heavy[:len(heavy)-1]
 		}
 	}

@@ -4,7 +4,7 @@
 // Neither Go nor the kernel knows that a lookup is more urgent. A thread that
 // never sleeps holds its core for milliseconds while a lookup waits behind it,
 // and Go does not look at the network while it has something else to run.
-// So chores come in small pieces, and rest between stints while lookups arrive.
+// So chores come in small pieces, and rest between time slices while lookups arrive.
 package chore
 
 import (
@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A stint is shorter than a lookup, and a rest is the shortest sleep that Go's timers give.
-	stint = 150 * time.Microsecond
-	rest  = time.Millisecond
-	// A host must keep up, whatever its lookups think of it. So while the chores do not run out, stints
+	// A time slice is shorter than a lookup, and a rest is the shortest sleep that Go's timers give.
+	timeSlice = 150 * time.Microsecond
+	rest      = time.Millisecond
+	// A host must keep up, whatever its lookups think of it. So while the chores do not run out, time slices
 	// double so many times in a staleness target. They shrink by degrees too: if one idle moment
 	// undid the growth, a host under steady load would fall behind again each time that it caught up.
 	doublingsPerTarget = 60
@@ -60,17 +60,18 @@ func (p *Pacer) Done(began time.Duration) {
 	}
 }
 
-// shift decides how long stints are.
+// shift decides how long time slices are.
 type shift struct {
 	target    time.Duration
 	doublings float64
-	// ended is when the last stint did, and rested the rest after it. worked is the work done since.
+	// ended is when the last time slice did, and rested the rest after it. worked is the work done since.
 	ended, rested, worked time.Duration
 }
 
-// work counts a piece of work, and reports whether it ends a stint.
+// work counts a piece of work, and reports whether it ends a time slice.
 func (s *shift) work(now, took time.Duration) bool {
-	if s.worked += took; s.worked < stint<<int(s.doublings) {
+	s.worked += took
+	if s.worked < timeSlice<<int(s.doublings) {
 		return false
 	}
 	change := float64(doublingsPerTarget)

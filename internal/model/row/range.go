@@ -36,7 +36,8 @@ func (p Part) Valid() bool { return p.Index < max(p.Count, 1) }
 // Keys returns the first and last key of p.
 func (p Part) Keys() (first, last Key) {
 	width := math.MaxUint64 / Key(max(p.Count, 1))
-	if first = Key(p.Index) * width; p.Index+1 >= p.Count {
+	first = Key(p.Index) * width
+	if p.Index+1 >= p.Count {
 		return first, math.MaxUint64
 	}
 	return first, first + width - 1

@@ -14,7 +14,8 @@ import (
 var vectors = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
 
 func packFP16Vector(packed []byte, weights []float32) (done int) {
-	if done = len(weights) &^ 7; done == 0 || !vectors {
+	done = len(weights) &^ 7
+	if done == 0 || !vectors {
 		return 0
 	}
 	narrow(&packed[:2*done][0], &weights[0], done)
@@ -22,7 +23,8 @@ func packFP16Vector(packed []byte, weights []float32) (done int) {
 }
 
 func unpackFP16Vector(weights []float32, packed []byte) (done int) {
-	if done = len(weights) &^ 7; done == 0 || !vectors {
+	done = len(weights) &^ 7
+	if done == 0 || !vectors {
 		return 0
 	}
 	widen(&weights[0], &packed[:2*done][0], done)
@@ -30,7 +32,8 @@ func unpackFP16Vector(weights []float32, packed []byte) (done int) {
 }
 
 func compareVector(format row.Format, a, b []byte) (steps Steps, bytes int) {
-	if bytes = len(a) &^ (format.Bytes(8) - 1); bytes == 0 || !vectors {
+	bytes = len(a) &^ (format.Bytes(8) - 1)
+	if bytes == 0 || !vectors {
 		return Steps{}, 0
 	}
 	switch format {
@@ -45,7 +48,8 @@ func compareVector(format row.Format, a, b []byte) (steps Steps, bytes int) {
 }
 
 func compareCodesVector(a, b []byte, gridA, gridB Grid) (steps Steps, done int) {
-	if done = len(a) &^ 7; done == 0 || !vectors {
+	done = len(a) &^ 7
+	if done == 0 || !vectors {
 		return Steps{}, 0
 	}
 	steps.Sizes, steps.Squares = stepsInt8(&a[0], &b[0], done, gridA, gridB)

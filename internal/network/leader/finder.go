@@ -36,9 +36,9 @@ type Finder struct {
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
 
-	mu     sync.Mutex
-	nodes  map[string]*claims // by address; nil while a node is out of reach
-	reigns map[int]*reign     // by group
+	mu    sync.Mutex
+	nodes map[string]*claims // by address; nil while a node is out of reach
+	terms map[int]*term      // by group
 	// lost is why a watch last ended.
 	lost error
 	// grids are the last that came from the leader of group 0.
@@ -52,8 +52,8 @@ type claims struct {
 	grids      map[string]*freshetv1.Grid
 }
 
-// reign is a time during which a group has one leader, or none.
-type reign struct {
+// term is a time during which a group has one leader, or none.
+type term struct {
 	connection *grpc.ClientConn // nil for none
 	ctx        context.Context
 	end        context.CancelFunc
@@ -61,7 +61,7 @@ type reign struct {
 
 // NewFinder starts to watch the given origin nodes, and any that they name.
 func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
-	f := &Finder{dial: dial, nodes: map[string]*claims{}, reigns: map[int]*reign{}}
+	f := &Finder{dial: dial, nodes: map[string]*claims{}, terms: map[int]*term{}}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -79,18 +79,19 @@ func (f *Finder) Close() {
 // fails for good, or ctx ends. The call must be safe to repeat.
 func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
 	for {
-		reign := f.current(group)
+		term := f.current(group)
 		var err error
 		var pause <-chan time.Time
-		if reign.connection == nil {
-			if err = f.whyNoLeader(); status.Code(err) == codes.PermissionDenied {
+		if term.connection == nil {
+			err = f.whyNoLeader()
+			if status.Code(err) == codes.PermissionDenied {
 				return err
 			}
 			pause = time.After(redialPause)
 		} else {
 			attempt, cancel := context.WithCancel(ctx)
-			release := context.AfterFunc(reign.ctx, cancel)
-			err = call(attempt, reign.connection)
+			release := context.AfterFunc(term.ctx, cancel)
+			err = call(attempt, term.connection)
 			release()
 			cancel()
 			if !Transient(err) {
@@ -101,7 +102,7 @@ func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("group %d: %w (%v)", group, ctx.Err(), err)
-		case <-reign.ctx.Done():
+		case <-term.ctx.Done():
 		case <-pause:
 		}
 		if f.ctx.Err() != nil {
@@ -140,15 +141,15 @@ func (f *Finder) whyNoLeader() error {
 	return cmp.Or(f.lost, errNoLeader)
 }
 
-func (f *Finder) current(group int) *reign {
+func (f *Finder) current(group int) *term {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.reigns[group] == nil {
-		r := &reign{connection: f.highestClaim(group)}
+	if f.terms[group] == nil {
+		r := &term{connection: f.highestClaim(group)}
 		r.ctx, r.end = context.WithCancel(f.ctx)
-		f.reigns[group] = r
+		f.terms[group] = r
 	}
-	return f.reigns[group]
+	return f.terms[group]
 }
 
 func (f *Finder) highestClaim(group int) (connection *grpc.ClientConn) {
@@ -197,7 +198,8 @@ func (f *Finder) watch(address string) {
 	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})
 	for err == nil {
 		var news *freshetv1.WatchLeadersResponse
-		if news, err = stream.Recv(); err == nil {
+		news, err = stream.Recv()
+		if err == nil {
 			silent.Reset(silence)
 			f.record(address, &claims{connection, news.Terms, news.Grids}, news.Origins)
 		}
@@ -215,10 +217,10 @@ func (f *Finder) record(address string, node *claims, origins []string) {
 	if node != nil && node.connection == f.highestClaim(0) {
 		f.grids = node.grids
 	}
-	for group, reign := range f.reigns {
-		if f.highestClaim(group) != reign.connection {
-			reign.end()
-			delete(f.reigns, group)
+	for group, term := range f.terms {
+		if f.highestClaim(group) != term.connection {
+			term.end()
+			delete(f.terms, group)
 		}
 	}
 }

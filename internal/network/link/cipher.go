@@ -111,7 +111,8 @@ func (s *socket) sealAndFlush(limit int) error {
 	if c := s.cipher; c != nil && c.clear.Len() > 0 {
 		c.below.writeWith(s.outbox.Write)
 		_, err := c.clear.WriteTo(c.conn)
-		if c.below.writeWith(nil); err != nil {
+		c.below.writeWith(nil)
+		if err != nil {
 			return err
 		}
 	}

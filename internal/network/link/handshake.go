@@ -180,7 +180,8 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 		x.logRefusal(conn, caller.Node, err)
 		return // with no budget, not even a refusal may be sent
 	}
-	if caller, err = x.greet(s, caller); err == nil {
+	caller, err = x.greet(s, caller)
+	if err == nil {
 		unproven.Release()
 		x.serve(s, caller.Node)
 	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
@@ -203,7 +204,8 @@ func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	if holder := s.cipher.holder; holder.Site != first.Node.Site {
 		return first, fmt.Errorf("it knocked as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
 	}
-	if caller, err = readHello(s.stream()); err != nil {
+	caller, err = readHello(s.stream())
+	if err != nil {
 		return first, err
 	}
 	if err := s.vouch(caller.Node); err != nil {

@@ -48,7 +48,8 @@ func newSocket(ctx context.Context) *socket {
 // meter puts the socket under the budget of the link to a site. It comes before
 // dial, or after attach.
 func (s *socket) meter(throttle *throttle, site string) (err error) {
-	if s.lane, err = throttle.open(site); err == nil && s.conn != nil {
+	s.lane, err = throttle.open(site)
+	if err == nil && s.conn != nil {
 		s.lane.connect(0)
 		s.watch()
 	}

@@ -80,7 +80,8 @@ func (c impatient) Read(into []byte) (int, error) {
 func (c impatient) Write(data []byte) (written int, err error) {
 	const step = 1 << 20 // so that the deadline measures progress, not size
 	for written < len(data) && err == nil {
-		if err = c.SetWriteDeadline(time.Now().Add(c.patience)); err == nil {
+		err = c.SetWriteDeadline(time.Now().Add(c.patience))
+		if err == nil {
 			var n int
 			n, err = c.Conn.Write(data[written:min(written+step, len(data))])
 			written += n

@@ -164,7 +164,8 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {string(own)}},
 	}
 	reader := bufio.NewReaderSize(connection, bufferBytes)
-	if err = request.Write(connection); err == nil {
+	err = request.Write(connection)
+	if err == nil {
 		err = awaitUpgrade(reader, request, own)
 	}
 	if err != nil {

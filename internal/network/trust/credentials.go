@@ -73,7 +73,8 @@ func read(folder string) (*reading, error) {
 	for _, authority := range authorities {
 		r.authorities.AddCert(authority)
 	}
-	if r.identity, err = identityOf(own.Leaf); err != nil {
+	r.identity, err = identityOf(own.Leaf)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", folder, err)
 	}
 	between := x509.NewCertPool()
@@ -114,7 +115,8 @@ func (c *Credentials) current() (*reading, error) {
 		if err == nil && next.identity != c.Identity {
 			err = fmt.Errorf("%s is now for %s, not %s: put the right files back", c.folder, next.identity, c.Identity)
 		}
-		if c.readAt, c.refusal = time.Now(), err; err == nil {
+		c.readAt, c.refusal = time.Now(), err
+		if err == nil {
 			c.reading = next
 		}
 	}

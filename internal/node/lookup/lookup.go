@@ -120,7 +120,8 @@ func (b *batch) fill(held *shardRows, table row.Table, ids []uint64) (outside ui
 
 func (b *batch) readRows(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	width := table.Width()
-	if response.Values, err = answerBuffer(ctx, len(b.keys), width*len(b.keys)); err != nil {
+	response.Values, err = answerBuffer(ctx, len(b.keys), width*len(b.keys))
+	if err != nil {
 		return err
 	}
 	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {

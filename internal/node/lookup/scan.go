@@ -63,7 +63,8 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	limit := 1 // a single layer can fill an answer
 	if !table.Dense() {
 		limit = min(cmp.Or(int(request.PageSize), pageBytes/table.Width()), mostRows(table))
-		if page.Values, err = answerBuffer(ctx, limit, limit*table.Width()); err != nil {
+		page.Values, err = answerBuffer(ctx, limit, limit*table.Width())
+		if err != nil {
 			return nil, err
 		}
 		page.Values = page.Values[:0]

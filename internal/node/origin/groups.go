@@ -15,15 +15,15 @@ import (
 // goroutine for each lane.
 type groups struct {
 	*transport.Transport
-	lanes   map[group.Lane]*lane
+	lanes   map[group.Lane]*workQueue
 	working sync.WaitGroup
 
 	mu   sync.Mutex
 	node *group.Node
 }
 
-// lane is a queue of work. The node bounds how much it hands out.
-type lane struct {
+// workQueue is a queue of work. The node bounds how much it hands out.
+type workQueue struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	jobs    []job
@@ -34,20 +34,22 @@ type job struct{ work, then func(now time.Duration) }
 
 // open reads the node's log, and starts the lanes.
 func (g *groups) open(options group.Options) (err error) {
-	g.lanes = map[group.Lane]*lane{}
+	g.lanes = map[group.Lane]*workQueue{}
 	for name := group.CheckpointLane; int(name) < len(options.Machines); name++ {
-		l := &lane{}
+		l := &workQueue{}
 		l.changed.L = &l.mu
 		g.lanes[name] = l
 	}
 	options.World = g
-	if g.node, err = group.Open(clock.Now(), options); err != nil {
+	g.node, err = group.Open(clock.Now(), options)
+	if err != nil {
 		return err
 	}
 	for _, l := range g.lanes {
 		g.working.Go(func() {
 			for j, ok := l.next(); ok; j, ok = l.next() {
-				if j.work(clock.Now()); j.then != nil {
+				j.work(clock.Now())
+				if j.then != nil {
 					g.do(func(_ *group.Node, now time.Duration) { j.then(now) })
 				}
 			}
@@ -87,7 +89,7 @@ func (g *groups) Go(name group.Lane, work, then func(now time.Duration)) {
 	l.changed.Signal()
 }
 
-func (l *lane) next() (job, bool) {
+func (l *workQueue) next() (job, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.jobs) == 0 && !l.closed {

@@ -35,7 +35,8 @@ func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
 	defer h.mu.Unlock()
 	next := map[string]heard{}
 	for name, old := range h.relays {
-		if old.connected = false; now-old.last < rememberSilent {
+		old.connected = false
+		if now-old.last < rememberSilent {
 			next[name] = old
 		}
 	}

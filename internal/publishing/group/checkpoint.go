@@ -98,7 +98,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 			needed = min(needed, m.storage.compact(m.saved, keep))
 		}
 	}
-	// A charter that made some of those segments needless may still be on its way to the disk.
+	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
 	n.write(nil, func(time.Duration, []wal.Entry) {
 		n.run(CheckpointLane, func(time.Duration) error { return n.log.Trim(needed) }, func(now time.Duration) {
 			n.rounds.running, n.rounds.ended = false, now
@@ -157,7 +157,8 @@ func (m *member) saveCheckpoint(then func()) {
 	m.freeze(func(image Image, save func(io.Writer) error) {
 		var err error
 		m.node.run(CheckpointLane, func(time.Duration) error {
-			if err = checkpoint.Write(m.node.options.Folder, name, name, save); err == nil {
+			err = checkpoint.Write(m.node.options.Folder, name, name, save)
+			if err == nil {
 				image.Saved()
 			}
 			return nil
@@ -179,7 +180,8 @@ func (m *member) saveCheckpoint(then func()) {
 func (g *group) loadCheckpoint(now time.Duration, id uint64) (header imageHeader, err error) {
 	name := g.checkpointName()
 	err = checkpoint.Read(g.node.options.Folder, name, name, func(r io.Reader) (err error) {
-		if header, err = readImageHeader(r); err != nil || header.Member != id {
+		header, err = readImageHeader(r)
+		if err != nil || header.Member != id {
 			return err
 		}
 		return g.machine.Load(now, r)
@@ -204,5 +206,5 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	}
 	// The log stops short of a committed entry or contradicts it, so none of it is of use.
 	m.storage, m.last, m.pending = &storage{node: m.node, base: saved.At}, saved.At, nil
-	return &wal.Write{Charter: toJSON(charter{ID: m.id, Base: saved.At, Roster: saved.Roster})}
+	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Roster: saved.Roster})}
 }

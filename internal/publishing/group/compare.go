@@ -55,7 +55,8 @@ func (m *member) compare(now time.Duration) {
 		r.compareAt = now + roundPause
 	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now)):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
-		if r.compareAt = now + roundPause; m.auditWanted {
+		r.compareAt = now + roundPause
+		if m.auditWanted {
 			r.auditAfter = round
 		}
 		var entry []byte

@@ -96,7 +96,8 @@ func (m *member) takeConfirmations(now time.Duration, states []raft.ReadState) {
 				c.onQuorum(now)
 			}
 		}
-		if c.index = state.Index; c.onApplied != nil {
+		c.index = state.Index
+		if c.onApplied != nil {
 			m.confirmed = append(m.confirmed, c)
 		}
 	}

@@ -29,9 +29,9 @@ type election struct {
 	leader              uint64
 	heardAt, campaignAt time.Duration
 	term                uint64
-	// barren counts terms since the last leader. Each makes the next wait longer,
+	// leaderlessTerms counts terms since the last leader. Each makes the next wait longer,
 	// so that elections end even on disks that are slow to fsync.
-	barren int
+	leaderlessTerms int
 	// mayStepDownAt spaces out the times that an unfit leader leaves the others to elect a new one.
 	mayStepDownAt time.Duration
 }
@@ -81,7 +81,7 @@ func (m *member) postpone(now time.Duration) {
 		turn += 2 * seats * seatStagger // after every fit member, even a cold one
 	}
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
-	m.campaignAt = now + time.Duration(max(m.barren, 1))*leaderSilence + TickEvery + turn + jitter
+	m.campaignAt = now + time.Duration(max(m.leaderlessTerms, 1))*leaderSilence + TickEvery + turn + jitter
 }
 
 // heed notes a message that Raft has just taken, if it came from the leader.
@@ -89,7 +89,7 @@ func (m *member) heed(now time.Duration, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= m.hard.Term {
-			m.heardAt, m.barren, m.term = now, 0, message.GetTerm()
+			m.heardAt, m.leaderlessTerms, m.term = now, 0, message.GetTerm()
 			m.postpone(now)
 		}
 	}
@@ -109,7 +109,7 @@ func (m *member) follow(now time.Duration) {
 func (m *member) observe(now time.Duration) {
 	status := m.raft.BasicStatus()
 	if m.term != m.hard.Term {
-		m.term, m.barren = m.hard.Term, min(m.barren+1, 4)
+		m.term, m.leaderlessTerms = m.hard.Term, min(m.leaderlessTerms+1, 4)
 		m.postpone(now)
 	}
 	m.leader = status.Lead
@@ -122,7 +122,7 @@ func (m *member) observe(now time.Duration) {
 		m.postpone(now)
 	}
 	if leading && m.reign == nil {
-		m.reign, m.barren = &reign{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
+		m.reign, m.leaderlessTerms = &reign{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.log.Info("leading", "term", m.hard.Term)
 	}
 }

@@ -48,9 +48,9 @@ type group struct {
 	comparison
 }
 
-// charter is the first record of a member in the log: its id, and the entry and roster
+// bootstrap is the first record of a member in the log: its id, and the entry and roster
 // that it starts from. With a zero ID it records that the member is gone.
-type charter struct {
+type bootstrap struct {
 	ID     uint64
 	Base   position
 	Roster roster
@@ -76,10 +76,10 @@ func (g *group) tick(now time.Duration) {
 
 // recover loads the checkpoint, and then joins it to the log.
 func (g *group) recover(stored *wal.Group) {
-	var c charter
+	var c bootstrap
 	if stored != nil {
-		if err := json.Unmarshal(stored.Charter, &c); err != nil {
-			g.node.fail(fmt.Errorf("group %d: the log's charter: %w", g.number, err))
+		if err := json.Unmarshal(stored.Bootstrap, &c); err != nil {
+			g.node.fail(fmt.Errorf("group %d: the log's bootstrap: %w", g.number, err))
 			return
 		}
 		g.known, g.lost = c.Roster, true
@@ -106,7 +106,7 @@ func (g *group) recover(stored *wal.Group) {
 	})
 }
 
-func (g *group) resume(c charter, stored *wal.Group, saved imageHeader) {
+func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
 	if saved.Member != c.ID {
 		saved = imageHeader{Roster: c.Roster}
 		if c.Base == founding {
@@ -137,14 +137,14 @@ func (g *group) resume(c charter, stored *wal.Group, saved imageHeader) {
 }
 
 // seat makes a member with an empty log.
-func (g *group) seat(c charter) *member {
+func (g *group) seat(c bootstrap) *member {
 	g.member = &member{
 		group: g, id: c.ID, roster: c.Roster, firstRoster: c.Roster, storage: &storage{node: g.node, base: c.Base},
 		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
 		last: c.Base, handed: c.Base, saved: c.Base.Index,
 	}
 	g.known, g.claim, g.lost = c.Roster, 0, true
-	g.member.restart(&wal.Write{Charter: toJSON(c)})
+	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
 	return g.member
 }
 
@@ -155,7 +155,7 @@ func (g *group) vacate(why string) {
 		g.member.stop()
 	}
 	g.member, g.condition, g.askAt = nil, Condition{}, 0
-	g.node.write(&wal.Write{Group: g.number, Charter: toJSON(charter{Roster: g.known})}, func(time.Duration, []wal.Entry) {})
+	g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Roster: g.known})}, func(time.Duration, []wal.Entry) {})
 	g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
 }
 

@@ -114,7 +114,8 @@ func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
 	}
 	m.unsynced++
 	m.node.write(w, func(now time.Duration, stored []wal.Entry) {
-		if m.unsynced--; w != nil {
+		m.unsynced--
+		if w != nil {
 			m.storage.append(stored, w.Entries)
 		}
 		then(now)
@@ -197,7 +198,8 @@ func (m *member) poll() {
 	m.polling = true
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
-		if m.polling = false; m.group.member != m {
+		m.polling = false
+		if m.group.member != m {
 			return
 		}
 		if condition.Damaged {

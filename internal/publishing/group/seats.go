@@ -36,14 +36,14 @@ func (g *group) seekSeat() (waiting string) {
 		return ""
 	case g.claim != 0 && r.Seats[number].ID == g.claim:
 		g.log.Info("joining the group as a learner", "id", g.claim)
-		g.seat(charter{ID: g.claim, Roster: r}).admitted = true // a new id has nothing to forget
+		g.seat(bootstrap{ID: g.claim, Roster: r}).admitted = true // a new id has nothing to forget
 		return ""
 	case fresh && len(missing) == 0 && !g.node.options.MayFound:
 		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
 	case fresh && len(missing) == 0:
 		g.log.Info("founding the group", "members", r.describe())
 		g.onMachine(g.machine.Reset, nil)
-		g.seat(charter{ID: r.Seats[number].ID, Base: founding, Roster: r})
+		g.seat(bootstrap{ID: r.Seats[number].ID, Base: founding, Roster: r})
 		return g.member.seekAdmission()
 	case fresh:
 		return fmt.Sprintf("its folder is empty, and only %s can say whether the group is new: start every origin node", list(missing))
@@ -193,7 +193,8 @@ func (m *member) goAlone(term uint64) {
 	next.Era += 1 + m.node.options.Random.Uint64N(1<<32)
 	next.Generation++
 	for i, s := range next.Seats {
-		if next.Seats[i] = (seat{Node: s.Node}); s.ID == m.id {
+		next.Seats[i] = (seat{Node: s.Node})
+		if s.ID == m.id {
 			next.Seats[i] = seat{Node: s.Node, ID: m.id, Voter: true}
 		}
 	}

@@ -46,7 +46,8 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	var header imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
-		if err = m.download(from, offered, era); errors.Is(err, errFetch) {
+		err = m.download(from, offered, era)
+		if errors.Is(err, errFetch) {
 			failure, err = err, nil
 		} else if err == nil {
 			header, err = m.loadCheckpoint(now, m.id)

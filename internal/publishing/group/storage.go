@@ -57,7 +57,8 @@ func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var bytes uint64
 	for index := low; index < high; index++ {
 		i := int(index - s.base.Index - 1)
-		if bytes += uint64(s.entries[i].Length) + entryOverhead; bytes > maxBytes && index > low {
+		bytes += uint64(s.entries[i].Length) + entryOverhead
+		if bytes > maxBytes && index > low {
 			break
 		}
 		found = append(found, s.entry(i))

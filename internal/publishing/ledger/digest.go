@@ -58,7 +58,8 @@ func (l *Ledger) stepDigest() {
 		return
 	}
 	l.running.Sum += l.copies[l.at].Digest(l.keys)
-	if l.keys.Prefix++; !l.keys.Valid() {
+	l.keys.Prefix++
+	if !l.keys.Valid() {
 		l.at, l.keys.Prefix = l.at+1, 0
 	}
 	if l.at == len(l.copies) {

@@ -114,7 +114,8 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 	}
 	var last uint64
 	for _, r := range w.Recent {
-		if last = r.Sequence; r.Sequence == p.Sequence && r.Fingerprint == p.Fingerprint {
+		last = r.Sequence
+		if r.Sequence == p.Sequence && r.Fingerprint == p.Fingerprint {
 			return r.Version, nil
 		} else if r.Sequence == p.Sequence {
 			return 0, fmt.Errorf("stamp.sequence: %w: give each batch a higher one than %d", ErrReused, p.Sequence)

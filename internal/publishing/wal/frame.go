@@ -13,11 +13,11 @@ const (
 	headerBytes = 24
 )
 
-// What a record does with its charter.
+// What a record does with its bootstrap.
 const (
-	keepCharter   = iota // it has none
-	repeatCharter        // the same as before, so that older segments can go
-	newCharter           // the group's log starts again
+	keepBootstrap   = iota // it has none
+	repeatBootstrap        // the same as before, so that older segments can go
+	newBootstrap           // the group's log starts again
 )
 
 var (
@@ -29,11 +29,11 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // record is a Write as a frame's directory has it.
 type record struct {
-	group   int
-	action  uint64
-	charter []byte
-	state   State
-	entries []Entry
+	group     int
+	action    uint64
+	bootstrap []byte
+	state     State
+	entries   []Entry
 }
 
 // header gives the sizes of the two parts that follow it.
@@ -75,8 +75,8 @@ func headerChecksum(src []byte, segment uint64, offset int64) uint32 {
 
 func (r record) appendTo(dst []byte) []byte {
 	dst = appendNumbers(dst, uint64(r.group), r.action, r.state.Term, r.state.Vote, r.state.Commit,
-		uint64(len(r.charter)), uint64(len(r.entries)))
-	dst = append(dst, r.charter...)
+		uint64(len(r.bootstrap)), uint64(len(r.entries)))
+	dst = append(dst, r.bootstrap...)
 	for _, e := range r.entries {
 		dst = appendNumbers(dst, e.Index, e.Term, uint64(e.Type), uint64(e.Length), uint64(e.checksum))
 	}
@@ -100,11 +100,11 @@ func parseDirectory(src []byte) ([]record, error) {
 	}
 	for len(src) > 0 && !bad {
 		r := record{group: int(uint32(next())), action: next(), state: State{next(), next(), next()}}
-		charterBytes, count := next(), next()
-		if r.action > newCharter || charterBytes > uint64(len(src)) {
+		bootstrapBytes, count := next(), next()
+		if r.action > newBootstrap || bootstrapBytes > uint64(len(src)) {
 			return nil, errDirectory
 		}
-		r.charter, src = src[:charterBytes], src[charterBytes:]
+		r.bootstrap, src = src[:bootstrapBytes], src[bootstrapBytes:]
 		for ; count > 0 && !bad; count-- {
 			r.entries = append(r.entries, Entry{
 				Index: next(), Term: next(), Type: raftpb.EntryType(next()), Length: uint32(next()), checksum: uint32(next()),

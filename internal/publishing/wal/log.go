@@ -5,7 +5,7 @@
 //
 //	frame:     | header | directory | the entries' data, end to end |
 //	header:    | magic | directory's length and CRC | data's length | CRC of these and of the frame's place |
-//	directory: for each write its group, state and charter, and for each entry its index, term, type, length and CRC
+//	directory: for each write its group, state and bootstrap, and for each entry its index, term, type, length and CRC
 //
 // A frame is written only after the one before it was fsynced. So a bad frame
 // with nothing good after it may be a torn write, and any other is damage.
@@ -30,10 +30,10 @@ type State struct{ Term, Vote, Commit uint64 }
 // Write is one group's change to the log.
 type Write struct {
 	Group int
-	// Charter, unless nil, drops all the group's entries and says, in the
+	// Bootstrap, unless nil, drops all the group's entries and says, in the
 	// caller's own format, what its log now starts from.
-	Charter []byte
-	State   State
+	Bootstrap []byte
+	State     State
 	// Entries replace any from the first one's index onward.
 	Entries []*raftpb.Entry
 }
@@ -52,7 +52,7 @@ type Entry struct {
 // may run beside them.
 type Log struct {
 	folder disk.FS
-	// latest is each group's state and charter, with which every segment opens.
+	// latest is each group's state and bootstrap, with which every segment opens.
 	latest    map[int]record
 	buffer    *bufio.Writer
 	directory []byte
@@ -78,9 +78,9 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 				Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data),
 			})
 		}
-		records[i] = record{group: w.Group, charter: w.Charter, state: w.State, entries: stored[i]}
-		if w.Charter != nil {
-			records[i].action = newCharter
+		records[i] = record{group: w.Group, bootstrap: w.Bootstrap, state: w.State, entries: stored[i]}
+		if w.Bootstrap != nil {
+			records[i].action = newBootstrap
 		}
 		l.remember(records[i])
 	}
@@ -88,10 +88,10 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 }
 
 func (l *Log) remember(r record) {
-	if r.action == keepCharter {
-		r.charter = l.latest[r.group].charter
+	if r.action == keepBootstrap {
+		r.bootstrap = l.latest[r.group].bootstrap
 	}
-	l.latest[r.group] = record{group: r.group, action: repeatCharter, charter: r.charter, state: r.state}
+	l.latest[r.group] = record{group: r.group, action: repeatBootstrap, bootstrap: r.bootstrap, state: r.state}
 }
 
 func (l *Log) writeFrame(records []record, data [][]byte) error {

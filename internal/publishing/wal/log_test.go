@@ -35,7 +35,7 @@ func step(log *Log, index uint64) error {
 		w := Write{Group: group, State: State{Term: 1, Commit: index}}
 		w.Entries = []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: data(group, index)}}
 		if index == 1 {
-			w.Charter = fmt.Append(nil, "charter ", group)
+			w.Bootstrap = fmt.Append(nil, "bootstrap ", group)
 		}
 		writes = append(writes, w)
 	}
@@ -69,7 +69,7 @@ func check(t *testing.T, log *Log, contents Contents) uint64 {
 	steps := contents.Groups[0].State.Commit
 	for group := range 2 {
 		g := contents.Groups[group]
-		if string(g.Charter) != fmt.Sprint("charter ", group) || g.Entries[len(g.Entries)-1].Index != steps {
+		if string(g.Bootstrap) != fmt.Sprint("bootstrap ", group) || g.Entries[len(g.Entries)-1].Index != steps {
 			t.Fatalf("after %d steps group %d is %+v", steps, group, g)
 		}
 		for _, e := range g.Entries {
@@ -166,7 +166,7 @@ func TestAFailedFsyncIsFinalAndTheNextStartMendsIt(t *testing.T) {
 	}
 }
 
-func TestTrimmingKeepsChartersAndStates(t *testing.T) {
+func TestTrimmingKeepsBootstrapsAndStates(t *testing.T) {
 	folder := disk.NewMemory()
 	steps, log := fill(folder)
 	if err := log.Trim(3); err != nil {
@@ -185,7 +185,7 @@ func FuzzOpen(f *testing.F) {
 	file, _ := folder.Open(segmentName(1))
 	segment, _ := io.ReadAll(file)
 	f.Add(segment, []byte{})
-	f.Add([]byte{}, record{action: newCharter, charter: []byte("x"), entries: []Entry{{Index: 3}}}.appendTo(nil))
+	f.Add([]byte{}, record{action: newBootstrap, bootstrap: []byte("x"), entries: []Entry{{Index: 3}}}.appendTo(nil))
 	f.Fuzz(func(t *testing.T, raw, directory []byte) {
 		front := make([]byte, headerBytes)
 		header{directoryBytes: uint32(len(directory)), directoryChecksum: checksum(directory)}.put(front, 1, int64(len(raw)))

@@ -36,8 +36,8 @@ type Contents struct {
 
 // Group is one group's share of the log.
 type Group struct {
-	Charter []byte
-	State   State
+	Bootstrap []byte
+	State     State
 	// Entries have consecutive indexes. Those in trimmed segments are missing from the front.
 	Entries []Entry
 }
@@ -121,14 +121,16 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 	}
 	l.files[segment] = file
 	r := segmentReader{file: file, segment: segment}
-	if r.size, err = file.Size(); err != nil {
+	r.size, err = file.Size()
+	if err != nil {
 		return err
 	}
 	var previous, offset int64
 	for offset < r.size {
 		records, end, err := r.frame(offset)
 		if errors.Is(err, errBadFrame) && segment == l.segment {
-			if err = r.checkTorn(offset); err == nil {
+			err = r.checkTorn(offset)
+			if err == nil {
 				break
 			}
 		}
@@ -158,11 +160,11 @@ func (l *Log) merge(records []record, groups map[int]*Group) error {
 	for _, r := range records {
 		l.remember(r)
 		g := groups[r.group]
-		if g == nil || r.action == newCharter {
+		if g == nil || r.action == newBootstrap {
 			g = &Group{}
 			groups[r.group] = g
 		}
-		g.Charter, g.State = l.latest[r.group].charter, r.state
+		g.Bootstrap, g.State = l.latest[r.group].bootstrap, r.state
 		for _, e := range r.entries {
 			kept := uint64(0)
 			if len(g.Entries) > 0 && e.Index > g.Entries[0].Index {

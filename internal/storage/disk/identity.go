@@ -49,7 +49,8 @@ type signature struct {
 // Claim locks a folder, signs it, and returns its cluster id, as ReadClusterID
 // does. Closing the lock frees the folder.
 func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id clusterid.ID, err error) {
-	if lock, err = folder.Lock(); err != nil {
+	lock, err = folder.Lock()
+	if err != nil {
 		return nil, id, fmt.Errorf("data folder %s: %w", folder, err)
 	}
 	id, err = ReadClusterID(folder, dataPrefixes...)

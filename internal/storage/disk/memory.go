@@ -172,7 +172,8 @@ func (m *Memory) freeLocked() int64 {
 func (m *Memory) Create(name string) (File, error) {
 	opened := &memoryFile{folder: m, name: name}
 	err := m.change(Create, name, func() error {
-		if opened.contents = m.names[name]; opened.contents != nil {
+		opened.contents = m.names[name]
+		if opened.contents != nil {
 			opened.resize(0)
 			return nil
 		}

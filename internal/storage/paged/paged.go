@@ -56,7 +56,8 @@ func (a *Array[T]) Prefetch(i uint32) {
 // Trim frees the pages that hold no element below end.
 func (a *Array[T]) Trim(end uint32) {
 	kept, offset := Locate(end)
-	if kept += min(offset, 1); kept < len(a.pages) {
+	kept += min(offset, 1)
+	if kept < len(a.pages) {
 		clear(a.pages[kept:])
 		a.pages = a.pages[:kept]
 	}

@@ -24,7 +24,8 @@ func (c *Cursor) Next(s *Set, rows int, wanted func(*Table) bool) (*Table, row.R
 		c.keys.Bits = row.RangeBits(table.Len(), rows)
 	}
 	keys := c.keys
-	if c.keys.Prefix++; !c.keys.Valid() {
+	c.keys.Prefix++
+	if !c.keys.Valid() {
 		*c = Cursor{table: c.table + 1}
 	}
 	return table, keys

@@ -230,7 +230,8 @@ func (l *loader) bytes(n int) []byte {
 		l.buffer = make([]byte, n)
 	}
 	if l.err == nil {
-		if _, l.err = io.ReadFull(l.reader, l.buffer[:n]); l.err == io.EOF {
+		_, l.err = io.ReadFull(l.reader, l.buffer[:n])
+		if l.err == io.EOF {
 			l.err = io.ErrUnexpectedEOF
 		}
 	}

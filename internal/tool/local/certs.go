@@ -37,7 +37,8 @@ func (c *Cluster) Certify(arguments ...string) error {
 func (c *Cluster) loadClients() (err error) {
 	c.clients = map[trust.Role]*trust.Credentials{}
 	for _, role := range trust.Clients {
-		if c.clients[role], err = trust.Load(c.Credentials(role)); err != nil {
+		c.clients[role], err = trust.Load(c.Credentials(role))
+		if err != nil {
 			return err
 		}
 	}

@@ -82,7 +82,8 @@ func (p *Process) Stop() error {
 	}
 	<-p.exited
 	state := p.command.ProcessState
-	if p.command = nil; !state.Success() {
+	p.command = nil
+	if !state.Success() {
 		return fmt.Errorf("%s did not stop cleanly (%s). Its log ends:\n%s", p.Name, state, p.Log(40))
 	}
 	return nil

@@ -57,7 +57,8 @@ func newWire(origin *Process) (*wire, error) {
 		return nil, err
 	}
 	w := &wire{origin: origin}
-	if w.listener, err = net.Listen("tcp", address); err != nil {
+	w.listener, err = net.Listen("tcp", address)
+	if err != nil {
 		return nil, err
 	}
 	w.whole, w.sever = context.WithCancel(context.Background())

@@ -56,7 +56,8 @@ func (r *record) span() time.Duration { return spanTargets * r.status.GetTarget(
 func (r *record) add(now time.Time, status *freshetv1.StatusResponse, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.failure = err; err == nil {
+	r.failure = err
+	if err == nil {
 		r.status, r.answered = status, now
 	}
 	for len(r.samples) > 0 && now.Sub(r.samples[0].at) > r.span() {

@@ -90,7 +90,8 @@ func (h *Header) add(name string, text []byte, start int64) error {
 	bytes, known := elementBytes[e.Type]
 	for _, length := range e.Shape {
 		var carry uint64
-		if carry, bytes = bits.Mul64(bytes, uint64(length)); carry != 0 || length < 0 {
+		carry, bytes = bits.Mul64(bytes, uint64(length))
+		if carry != 0 || length < 0 {
 			return fmt.Errorf("%v is not a shape", e.Shape)
 		}
 	}

@@ -87,10 +87,12 @@ func (c chunk) read() (rows fileRows, err error) {
 	}
 	defer file.Close()
 	rows.chunk = c
-	if rows.stored, err = c.readValues(file); err != nil {
+	rows.stored, err = c.readValues(file)
+	if err != nil {
 		return rows, err
 	}
-	if rows.IDs, err = c.readIDs(file); err != nil {
+	rows.IDs, err = c.readIDs(file)
+	if err != nil {
 		return rows, err
 	}
 	rows.Values = rows.onGrid(client.Grid{})

@@ -54,7 +54,8 @@ func (c *census) add(table client.Table, ids []uint64) error {
 		e := &entries[partition.Of(keys.Key(id), c.partitions)]
 		e.held = binary.LittleEndian.AppendUint64(e.held, id)
 	}
-	if c.held += len(ids); c.held < c.limit {
+	c.held += len(ids)
+	if c.held < c.limit {
 		return nil
 	}
 	c.held = 0

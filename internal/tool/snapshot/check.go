@@ -38,7 +38,8 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		byName[table.Name], found[table.Name] = table, c.whole && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
 	}
 	for _, s := range sources {
-		if err = s.readHeader(); err == nil {
+		err = s.readHeader()
+		if err == nil {
 			err = s.findBlocks(byName, m.Renames, m.Tables)
 		}
 		if err != nil {

@@ -118,7 +118,8 @@ func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
 	defer file.Close()
 	size, err := file.Size()
 	header, unreadable := safetensors.Read(file, size)
-	if err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece)); err == nil && piece.Cluster != e.cluster() {
+	err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece))
+	if err == nil && piece.Cluster != e.cluster() {
 		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
 	}
 	if err == nil && piece.From != from { // The rows in a gap would pass for deleted.

@@ -74,7 +74,8 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	run := &importer{Import: m, ids: ids}
 	if m.Open != nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
-		if run.publisher, err = m.Open(ctx); err != nil {
+		run.publisher, err = m.Open(ctx)
+		if err != nil {
 			return nil, err
 		}
 		defer run.publisher.Close()
@@ -130,7 +131,8 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 	request, table := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true}, idOf(s.table)
 	for err == nil {
 		var page *freshetv1.ListResponse
-		if page, err = patiently(ctx, m.Origin.List, request); err != nil {
+		page, err = patiently(ctx, m.Origin.List, request)
+		if err != nil {
 			break
 		}
 		m.Progress.add(share*span(request.From, page.Next), len(page.Ids), 8*len(page.Ids))
@@ -144,7 +146,8 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 		} else {
 			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
 		}
-		if request.From = page.Next; page.Next == 0 {
+		request.From = page.Next
+		if page.Next == 0 {
 			break
 		}
 	}

@@ -94,7 +94,8 @@ func parseManifest(text []byte) (*Manifest, error) {
 			if name := pieceName(table, partition, number); len(rest) == 0 || rest[0].File != name || rest[0].Table != table {
 				return nil, fmt.Errorf("it does not list %s", name)
 			}
-			if number++; rest[0].Next == 0 {
+			number++
+			if rest[0].Next == 0 {
 				partition, number = partition+1, 0
 			}
 		}

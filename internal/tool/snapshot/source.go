@@ -39,7 +39,8 @@ func findSources(paths, tables []string) (sources []*source, manifest *Manifest,
 			sources = append(sources, &source{path: path})
 			continue
 		}
-		if manifest, err = readManifest(path); err != nil {
+		manifest, err = readManifest(path)
+		if err != nil {
 			return nil, nil, err
 		}
 		if manifest != nil && len(paths) > 1 {
@@ -102,12 +103,14 @@ func (s *source) readHeader() error {
 		return err
 	}
 	defer file.Close()
-	if s.header, err = safetensors.Read(file, s.info.Size()); err != nil || s.listed == nil {
+	s.header, err = safetensors.Read(file, s.info.Size())
+	if err != nil || s.listed == nil {
 		return err
 	}
 	var piece Piece
 	err = json.Unmarshal([]byte(s.header.Metadata[pieceKey]), &piece)
-	if piece.Cluster = ""; err != nil || piece != *s.listed {
+	piece.Cluster = ""
+	if err != nil || piece != *s.listed {
 		return errors.New("it is not the file that the manifest describes")
 	}
 	return nil
@@ -159,7 +162,8 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 			continue
 		case known && table.Dimension > 0 && part == "weight":
 			ids := strings.TrimSuffix(tensor.Name, ".weight") + ".ids"
-			if b.ids = named[table.Name+".ids"]; b.ids == nil && s.has(ids) {
+			b.ids = named[table.Name+".ids"]
+			if b.ids == nil && s.has(ids) {
 				return fmt.Errorf("without %s the rows of %s would be numbered from 0: add --rename %[1]s=%[3]s.ids", ids, tensor.Name, table.Name)
 			}
 		case known && table.Dimension == 0 && notLayer == nil:
