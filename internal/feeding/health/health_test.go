@@ -129,6 +129,9 @@ func TestADeadRelayIsNotSick(t *testing.T) {
 	c.a.Reading = Reading{Silent: true, Stalled: true}
 	c.b.Report.Complaints = []Complaint{{Relay: "a", Own: true, Unreachable: true, Hosts: 19, MostHosts: true}}
 	c.run(target)
+	// It is back, and the complaints have yet to be withdrawn.
+	c.a.Reading = full
+	c.run(5 * time.Second)
 	c.expect(0)
 }
 
@@ -179,6 +182,7 @@ func TestLyingHostsAloneMoveNothing(t *testing.T) {
 
 func TestALyingHostCannotMakeRelaysTakeTurns(t *testing.T) {
 	c := newCourt(t)
+	c.run(target)
 	for range 50 {
 		c.cutApart(1, 0)
 		c.run(5 * time.Second)
@@ -205,7 +209,7 @@ func TestRelaysThatAreAllPausedAreNotBlamed(t *testing.T) {
 	c.run(target)
 	c.expect(0)
 	c.b.Report.Trouble = Well
-	c.run(2 * time.Second)
+	c.run(3 * time.Second)
 	c.expect(1, "a")
 }
 
@@ -256,7 +260,7 @@ func TestAConnectionThatKeepsBreakingIsAComplaint(t *testing.T) {
 	for now := time.Duration(0); now < target; now += tick {
 		young := now%(4*time.Second) < longestDelay
 		view.Observe(now, []string{"a"}, []Peer{{Name: "a", Report: &Report{}, Reading: Reading{New: young, Stalled: !young}}})
-		if now > 4*time.Second && !view.Fails("a") {
+		if now > 4*time.Second && len(view.Complaints(now, "b", nil)) == 0 {
 			t.Fatalf("no complaint at %v", now)
 		}
 	}
@@ -268,7 +272,7 @@ func TestAConnectionThatKeepsBreakingIsAComplaint(t *testing.T) {
 		return host
 	}
 	// A host that is failed by both relays says nothing about either.
-	got := view.Complaints("b", []Peer{lacks("a"), lacks("a", "b"), lacks(), lacks()})
+	got := view.Complaints(target, "b", []Peer{lacks("a"), lacks("a", "b"), lacks(), lacks()})
 	if want := []Complaint{{Relay: "a", Own: true, Unreachable: true, Hosts: 1}}; !slices.Equal(got, want) {
 		t.Fatalf("got %+v", got)
 	}

@@ -50,6 +50,8 @@ type record struct {
 	// connection is nil while there is none. Then lastSeen says since when.
 	connection *Peer
 	lastSeen   time.Duration
+	// lastSilent is when it was last dead, paused or out of reach, as far as this sender could tell.
+	lastSilent time.Duration
 
 	state    State
 	evidence Evidence
@@ -82,7 +84,7 @@ func (j *Judge) probeLength() time.Duration { return 2*window + j.patience }
 func (j *Judge) Step(now time.Duration, connections []Peer) {
 	for _, connection := range connections {
 		if j.relays[connection.Name] == nil {
-			j.relays[connection.Name] = j.newRecord(connection)
+			j.relays[connection.Name] = j.newRecord(now, connection)
 		}
 	}
 	records := j.inOrder()
@@ -98,10 +100,10 @@ func (j *Judge) Step(now time.Duration, connections []Peer) {
 	}
 }
 
-func (j *Judge) newRecord(connection Peer) *record {
+func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	first := j.firstBackoff()
 	return &record{
-		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
+		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation, lastSilent: now,
 		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window),
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
@@ -128,10 +130,11 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if connection != nil && connection.Incarnation != r.incarnation {
 		// A restart is an operator's usual remedy, so it ends the back-off.
 		r.incarnation = connection.Incarnation
-		r.until = min(r.until, now)
+		r.until, r.lastSilent = min(r.until, now), now
 	}
 	switch {
 	case connection == nil || connection.Reading.Silent: // a dead relay is not a sick one
+		r.lastSilent = now
 		r.failing.Observe(now, Unclear)
 	case connection.failing():
 		r.failing.Observe(now, Present)
@@ -160,7 +163,12 @@ func (j *Judge) siblings(r *record) (siblings []*record) {
 
 func (j *Judge) step(now time.Duration, r *record) {
 	evidence, found := j.accusation(now, r)
-	r.accused.Observe(now, severityOf(found))
+	severity := severityOf(found)
+	if found && evidence.Cause != CutFromRegion {
+		// Siblings that share a trouble may not notice it at the same moment.
+		severity *= float64(window) / float64(j.patience)
+	}
+	r.accused.Observe(now, severity)
 	if !found || !r.accused.Lasts() {
 		evidence, found = j.shortfall(r)
 	}
@@ -244,15 +252,14 @@ func (j *Judge) move(r *record, to State) {
 
 // accusation returns what the relays' reports hold against one.
 func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
-	if r.connection.Reading.Silent {
-		return Evidence{}, false
-	}
 	for _, witness := range j.siblings(r) {
-		if evidence, found := regionEvidence(r.connection, witness.connection); found && witness.mayAccuse(now, r) {
+		// After a relay has been dead or cut off from everything, the complaints about it take a while to be withdrawn.
+		settled := now-max(r.lastSilent, witness.lastSilent) >= 2*longestDelay+2*j.patience
+		if evidence, found := regionEvidence(r.connection, witness.connection); found && settled && witness.mayAccuse(now, r) {
 			return evidence, true
 		}
 		trouble := r.connection.Report.Trouble
-		if trouble != Well && witness.connection.Report.Trouble == Well && witness.state != Sick {
+		if trouble != Well && !r.connection.Reading.Silent && witness.connection.Report.Trouble == Well && witness.state != Sick {
 			return Evidence{Cause: trouble, Witness: witness.name}, true
 		}
 	}
@@ -319,6 +326,8 @@ type Verdict struct {
 	Relay    string
 	State    State
 	Evidence Evidence
+	// Replaceable: the sender can reach a sibling that has no verdict.
+	Replaceable bool
 }
 
 func (v Verdict) String() string { return fmt.Sprintf("%s (%v) %v", v.Relay, v.State, v.Evidence) }
@@ -326,9 +335,12 @@ func (v Verdict) String() string { return fmt.Sprintf("%s (%v) %v", v.Relay, v.S
 // Verdicts lists those in force, in order of name.
 func (j *Judge) Verdicts() (verdicts []Verdict) {
 	for _, r := range j.inOrder() {
-		if r.state.verdictInForce() {
-			verdicts = append(verdicts, Verdict{Relay: r.name, State: r.state, Evidence: r.evidence})
+		if !r.state.verdictInForce() {
+			continue
 		}
+		well := func(sibling *record) bool { return !sibling.state.verdictInForce() }
+		replaceable := r.connection == nil || slices.ContainsFunc(j.siblings(r), well)
+		verdicts = append(verdicts, Verdict{Relay: r.name, State: r.state, Evidence: r.evidence, Replaceable: replaceable})
 	}
 	return verdicts
 }

@@ -18,6 +18,11 @@ type Neighbourhood struct {
 // neighbour outlives its connections, because one that loses its large packets breaks every few seconds.
 type neighbour struct {
 	unreachable, slow Symptom
+	// stuck: those symptoms last, and show at this moment too.
+	stuck bool
+	// bypassed: it gets rows to this relay, but not to most hosts. hosts is how many.
+	bypassed Symptom
+	hosts    int
 }
 
 // NewNeighbourhood returns a view with no complaints.
@@ -33,7 +38,7 @@ func (n *Neighbourhood) Observe(now time.Duration, names []string, connections [
 		relay := n.relays[name]
 		if relay == nil {
 			// A stall has taken a while to show, so it needs less patience.
-			relay = &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience)}
+			relay = &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience), bypassed: NewSymptom(2 * n.patience)}
 			n.relays[name] = relay
 		}
 		relay.observe(now, find(connections, name))
@@ -52,17 +57,35 @@ func (r *neighbour) observe(now time.Duration, connection *Peer) {
 		r.unreachable.Observe(now, severityOf(connection.Reading.Stalled))
 	}
 	r.slow.Observe(now, severityOf(connection != nil && connection.FallingBehind))
+	r.stuck = r.fails() && connection != nil && (connection.Reading.Stalled || connection.FallingBehind)
 }
 
-// Fails reports whether a relay fails to get rows to this node.
-func (n *Neighbourhood) Fails(name string) bool {
-	relay := n.relays[name]
-	return relay != nil && (relay.unreachable.Lasts() || relay.slow.Lasts())
+func (r *neighbour) fails() bool { return r.unreachable.Lasts() || r.slow.Lasts() }
+
+// Stuck lists the relays that have been failing to get rows to this node, and are connected but fail at this moment too.
+func (n *Neighbourhood) Stuck() (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
+		if n.relays[name].stuck {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Bypassed lists the siblings whose rows get to most hosts only by way of this relay.
+// That costs them no job, since the rows do get through, but an operator should know.
+func (n *Neighbourhood) Bypassed(self string) (verdicts []Verdict) {
+	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
+		if relay := n.relays[name]; relay.bypassed.Lasts() {
+			verdicts = append(verdicts, Verdict{Relay: name, State: Sick, Evidence: Evidence{Cause: CutFromRegion, Witness: self, Hosts: relay.hosts}})
+		}
+	}
+	return verdicts
 }
 
 // Complaints returns the node's complaints, in order of name. A relay passes its own name and its
 // connections to hosts, and so speaks for the hosts that it does reach.
-func (n *Neighbourhood) Complaints(self string, hosts []Peer) []Complaint {
+func (n *Neighbourhood) Complaints(now time.Duration, self string, hosts []Peer) []Complaint {
 	var reached []*Report
 	for _, host := range hosts {
 		if host.Report != nil && !host.Reading.Stalled && !host.Report.About(self).Own {
@@ -71,13 +94,18 @@ func (n *Neighbourhood) Complaints(self string, hosts []Peer) []Complaint {
 	}
 	var complaints []Complaint
 	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
-		complaint := Complaint{Relay: name, Own: n.Fails(name), Unreachable: n.relays[name].unreachable.Lasts()}
+		relay := n.relays[name]
+		complaint := Complaint{Relay: name, Own: relay.fails(), Unreachable: relay.unreachable.Lasts()}
 		for _, report := range reached {
 			if report.About(name).Own {
 				complaint.Hosts++
 			}
 		}
 		complaint.MostHosts = complaint.Hosts > 0 && 2*complaint.Hosts >= len(reached)
+		relay.bypassed.Observe(now, severityOf(complaint.MostHosts && !complaint.Own))
+		if complaint.MostHosts {
+			relay.hosts = complaint.Hosts
+		}
 		if complaint.Own || complaint.Hosts > 0 {
 			complaints = append(complaints, complaint)
 		}

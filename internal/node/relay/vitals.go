@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// pausedShare is how much of its time a relay must lose to pauses before it says so.
+const pausedShare = 1.0 / 3
+
+// watchPauses keeps tell informed of whether the process keeps being stopped, until ctx ends.
+func watchPauses(ctx context.Context, tell func(paused bool)) {
+	var pauses health.Pauses
+	for range clock.Ticks(ctx, 50*time.Millisecond) {
+		pauses.Ran(clock.Now())
+		tell(pauses.Share() >= pausedShare)
+	}
+}
+
+const (
+	// probeFile has the ending of an unfinished file, so that the next start removes it after a crash.
+	probeFile = "probe.tmp"
+	// slowProbe is many times what two syncs take on a spinning disk.
+	slowProbe = 600 * time.Millisecond
+	// slowProbes in a row make a slow disk. Fewer may only have waited behind a checkpoint.
+	slowProbes = 3
+)
+
+// diskWatch finds out whether a relay's disk is slow, by timing a small write now and then.
+// No row waits for a relay's disk, so a slow one costs the relay no job. It is reported, since it lengthens the next restart.
+type diskWatch struct {
+	folder disk.FS
+	every  time.Duration
+
+	mu sync.Mutex
+	// slow counts the latest probes that were slow, and took is how long the last one was.
+	slow int
+	took time.Duration
+	// began is when the probe in progress did, if probing.
+	began   time.Duration
+	probing bool
+}
+
+func newDiskWatch(folder disk.FS, target time.Duration) *diskWatch {
+	return &diskWatch{folder: folder, every: max(target/12, 5*time.Second)}
+}
+
+// run probes until ctx ends. It may hang with the disk, so nothing should wait for it.
+func (w *diskWatch) run(ctx context.Context) {
+	for clock.Sleep(ctx, w.every) {
+		w.begin(clock.Now())
+		_ = w.probe() // a disk that fails is reported by the checkpoints
+		w.finish(clock.Now())
+	}
+}
+
+func (w *diskWatch) probe() error {
+	file, err := w.folder.Create(probeFile)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte("This file times the disk, and may be deleted.\n"))
+	return errors.Join(err, file.Sync(), file.Close(), w.folder.Remove(probeFile), w.folder.SyncFolder())
+}
+
+func (w *diskWatch) begin(now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.began, w.probing = now, true
+}
+
+func (w *diskWatch) finish(now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.took, w.probing = now-w.began, false
+	if w.took >= slowProbe {
+		w.slow++
+	} else {
+		w.slow = 0
+	}
+}
+
+// trouble returns an error while the disk is slow.
+func (w *diskWatch) trouble(now time.Duration) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	took := w.took
+	if hung := w.probing && now-w.began >= slowProbes*w.every; hung {
+		took = now - w.began
+	} else if w.slow < slowProbes {
+		return nil
+	}
+	return fmt.Errorf("its disk is slow, and took %v for a small write: rows still get through, but a restart will fetch more of them; check or replace the disk",
+		took.Round(100*time.Millisecond))
+}
