@@ -21,7 +21,7 @@ type scene struct {
 
 // newScene has relays a, b and c, in that order, all connected and caught up. None imports.
 func newScene(t *testing.T, self string) *scene {
-	s := &scene{t: t, importer: NewImporter(0, target), View: View{Self: self, Routed: true, Offered: true}}
+	s := &scene{t: t, importer: NewImporter(0, target), View: View{Self: self, Routed: true, Offered: true, Restored: true}}
 	for _, name := range []string{"a", "b", "c"} {
 		s.Relays = append(s.Relays, Relay{Name: name, Connected: true, HearsOrigin: true, Session: CaughtUp})
 	}
@@ -87,6 +87,16 @@ func TestASickRelayImportsUntilAnotherDoes(t *testing.T) {
 	b := newScene(t, "b")
 	b.relay("a").Imports, b.relay("a").Suspicion = true, 1
 	b.expectAfter(tick, Claiming, displaces)
+}
+
+func TestNobodyWaitsLongForASickSibling(t *testing.T) {
+	b := newScene(t, "b")
+	b.relay("a").Imports, b.relay("a").Suspicion, b.relay("a").Session = true, 1, Behind
+	b.expectAfter(Handover/2, CatchingUp, nothing)
+	b.expectAfter(Handover, Claiming, displaces)
+	if ignored := b.importer.Ignored(); !slices.Equal(ignored, []string{"a"}) {
+		t.Fatalf("it ignores %v", ignored)
+	}
 }
 
 func TestARefusedRelayMakesWayAndTriesLessAndLess(t *testing.T) {

@@ -49,6 +49,8 @@ type View struct {
 	Routed, Offered bool
 	// Accepted: the relay has a session with that site.
 	Accepted bool
+	// Restored: it holds all that it did before its last start.
+	Restored bool
 	// Starting: the relay has only just started, and its region's nodes may not have connected yet.
 	Starting bool
 }
@@ -77,6 +79,9 @@ type Importer struct {
 
 	// heardOrigin is when the relay last heard the origin, or had no sibling that did.
 	heardOrigin time.Duration
+	// allWell is when the relay last had no sibling that is more suspected than itself.
+	allWell time.Duration
+	ignored []string
 	// unansweredSince is by the connected siblings that have not accepted this relay's subscription.
 	unansweredSince map[string]time.Duration
 }
@@ -85,7 +90,7 @@ type Importer struct {
 func NewImporter(now, target time.Duration) *Importer {
 	patience := health.Patience(target)
 	return &Importer{
-		patience: patience, entered: now, heardOrigin: now,
+		patience: patience, entered: now, heardOrigin: now, allWell: now,
 		betweenDisplaces: health.Backoff{First: 3 * patience, Longest: 24 * patience},
 		unansweredSince:  map[string]time.Duration{},
 	}
@@ -93,6 +98,10 @@ func NewImporter(now, target time.Duration) *Importer {
 
 // State returns the state after the last step.
 func (i *Importer) State() State { return i.state }
+
+// Ignored names the siblings that the relay should take no rows from, after the last step. Those are the sick ones, while
+// it imports: each row that trickled in from them would make it begin its session with the sender again.
+func (i *Importer) Ignored() []string { return i.ignored }
 
 // situation is a View, summed up.
 type situation struct {
@@ -106,6 +115,8 @@ type situation struct {
 	behind bool
 	// caughtUp: some sibling has done so. passedOver: another is connected, but not worth waiting for.
 	caughtUp, passedOver bool
+	// sick names the siblings that are more suspected than this relay, and no longer waited for.
+	sick []string
 }
 
 // Step moves to the next state, and returns what to do in it.
@@ -125,6 +136,10 @@ func (i *Importer) Step(now time.Duration, view View) Action {
 		i.state, i.entered = next, now
 	}
 
+	i.ignored = nil
+	if i.state == Claiming || i.state == Importing {
+		i.ignored = s.sick
+	}
 	// Only a relay that has all that its siblings have may take the partition from one of them.
 	entitled := s.first && s.caughtUp && !s.passedOver
 	switch i.state {
@@ -186,9 +201,16 @@ func (i *Importer) sumUp(now time.Duration, view View) situation {
 
 	s := situation{View: view, first: place == 0}
 	i.noteAnswers(now, view)
+	if len(order) == 0 || order[len(order)-1].Suspicion <= self.Suspicion {
+		i.allWell = now
+	}
 	siblingHearsOrigin := false
 	for position, sibling := range order {
 		if position == place || !sibling.Connected {
+			continue
+		}
+		if sibling.Suspicion > self.Suspicion && (view.Accepted || sibling.Stuck || now-i.allWell >= i.waitForSick(view)) {
+			s.sick = append(s.sick, sibling.Name)
 			continue
 		}
 		if sibling.Stuck || i.refuses(now, sibling) {
@@ -207,6 +229,15 @@ func (i *Importer) sumUp(now time.Duration, view View) situation {
 	}
 	s.cutFromOrigin = now-i.heardOrigin >= Handover
 	return s
+}
+
+// waitForSick is how long to go on catching up from a sibling that has been found sick, and may be too slow ever to finish.
+// A relay that has just started may lack everything, so it waits longer.
+func (i *Importer) waitForSick(view View) time.Duration {
+	if view.Restored {
+		return Handover
+	}
+	return 10 * i.patience
 }
 
 func (i *Importer) noteAnswers(now time.Duration, view View) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
@@ -29,13 +30,15 @@ type relayCopy struct {
 func newRelayCopy(now time.Duration, node *Node, base *replica.Copy) *relayCopy {
 	return &relayCopy{
 		Copy: serving.NewCopy(now, base), node: node, relays: node.options.Relays(base.ID),
-		reads: reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID))},
+		sources: sources{choice: failover.NewImporter(now, base.Options.Target)},
+		reads:   reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID))},
 	}
 }
 
 func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica.Offer) {
 	c.Verify(now)
-	c.subscribeToSibling(now, peers)
+	c.Node.WatchRelays(c.relays)
+	c.subscribeToSiblings(now, peers)
 	c.tickRefill(now)
 	c.chooseImport(now, peers)
 	c.ExpireRegions(now)
@@ -50,8 +53,7 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 // subscribe asks another relay, or an origin node, for this partition.
 func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	c.Subscribe(now, peer, func(in *replica.Inbound, request *wire.Subscribe) {
-		seesSibling := slices.ContainsFunc(c.Inbound, func(other *replica.Inbound) bool { return c.isOurRelay(other.Peer) })
-		request.Preferred = c.preferred() && seesSibling
+		request.Preferred = c.action.Displace
 		if !peer.Local() && c.wantsRefill() {
 			in.Refill = &refill{copy: c, in: in}
 			request.CheckSecret = c.node.options.Secret[:]

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
 
 const (
-	// handover is how long a relay waits for its preferred sibling to import,
-	// so that an election or a reconnection does not make them change places.
-	handover = time.Second
+	// refusedRetry is how often a relay that is being refused asks again.
+	refusedRetry = 500 * time.Millisecond
 	// gather is how long a relay that has just started waits for its region's
 	// nodes to connect, before it asks another site for rows that they may have.
 	gather = 2 * time.Second
@@ -26,14 +26,15 @@ type sources struct {
 	// route is the site that the region should import from, or "".
 	route debounce.Value[string]
 	diversion
-	// standIn is whether the preferred relay has left the importing to us.
-	standIn debounce.Value[bool]
 	// hears is whether the origin offers this relay the partition.
 	hears bool
-	// deaf is whether it offers it only to our sibling.
-	deaf debounce.Value[bool]
-	// importing is whether this relay brings the partition into the region.
+	// choice decides whether this relay imports, and action is what it last decided.
+	choice *failover.Importer
+	action failover.Action
+	// importing is whether this relay tells its peers that it brings the partition into the region.
 	importing bool
+	// nextClaim is the earliest that a refused relay may ask again.
+	nextClaim time.Duration
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
 	hops int
 	// offeredAge is renewed once a second, or on a great fall, so that the node's offer seldom changes.
@@ -47,27 +48,17 @@ func (c *relayCopy) isOurRelay(peer *replica.Peer) bool {
 	return peer.Local() && peer.Remote.Role == replica.Relay && slices.Contains(c.relays, peer.Remote.Name)
 }
 
-func (c *relayCopy) subscribeToSibling(now time.Duration, peers []*replica.Peer) {
+func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer) {
 	for _, peer := range peers {
-		if c.isOurRelay(peer) {
+		if !c.isOurRelay(peer) {
+			continue
+		}
+		if !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
 			c.subscribe(now, peer)
+		} else if in := c.InboundFrom(peer); in != nil {
+			c.Unsubscribe(in)
 		}
 	}
-}
-
-// fillingLocally reports whether the region may yet have rows that this relay lacks.
-//
-// One that was cut off must be level with its sibling before it takes over from it, as
-// after a start. Or the sender would drop its bases, and send again what the region has.
-func (c *relayCopy) fillingLocally(now time.Duration, current *replica.Inbound) bool {
-	fed := current != nil && current.Receiver.State() != feed.Opening
-	if !fed && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return c.isOurRelay(in.Peer) && in.Receiver.State() != feed.CaughtUp }) {
-		return true
-	}
-	if c.Restored() {
-		return false
-	}
-	return now-c.Started() < gather && !slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.Restored })
 }
 
 // chooseImport keeps one session with another site, if this relay is the region's importer.
@@ -93,10 +84,10 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	if site != view.Source && view.Source == c.divertedTo {
 		c.divertedTo = ""
 	}
-	c.importing = c.shouldImport(now, peers, site != "" && !c.fillingLocally(now, current))
+	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
+	c.stepChoice(now, peers, site, source)
 	c.divert(now, current, choice.Relief)
 
-	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
 	switch {
 	case source != nil:
 		c.hops = min(c.offerBy(now, source).Hops+1, route.MaxHops)
@@ -105,13 +96,45 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	}
 	if current != nil {
 		replaced := source != nil && !offers(current.Peer)
-		if c.importing && current.Peer.Remote.Site == site && !replaced {
+		if c.action.Claim && current.Peer.Remote.Site == site && !replaced {
 			return
 		}
 		c.Unsubscribe(current)
 	}
-	if c.importing && source != nil {
+	if c.action.Claim && source != nil && now >= c.nextClaim {
 		c.subscribe(now, source)
+		if c.choice.State() == failover.Refused {
+			c.nextClaim = now + refusedRetry
+		}
+	}
+}
+
+// stepChoice shows package failover what this relay sees. source is the node of site to import from, or nil.
+func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site string, source *replica.Peer) {
+	current := c.RemoteInbound()
+	heardFromRegion := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.Restored })
+	view := failover.View{
+		Self: c.Options.Self.Name, Routed: site != "", Offered: source != nil,
+		Accepted: current != nil && current.Receiver.State() != feed.Opening,
+		Restored: c.Restored(), Starting: !c.Restored() && !heardFromRegion && now-c.Started() < gather,
+	}
+	for _, name := range c.relays {
+		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
+		isIt := func(peer *replica.Peer) bool { return peer.Remote.Name == name && c.isOurRelay(peer) }
+		if name == view.Self {
+			relay.HearsOrigin = c.hears
+		} else if i := slices.IndexFunc(peers, isIt); i >= 0 {
+			peer := peers[i]
+			relay.Connected, relay.Stuck, relay.Session = true, peer.Stuck(), c.SessionFrom(peer)
+			relay.Imports, relay.HearsOrigin = peer.Offered().Imports(c.ID), peer.Offered().Hears.Has(c.ID)
+		}
+		view.Relays = append(view.Relays, relay)
+	}
+	before := c.choice.State()
+	c.action = c.choice.Step(now, view)
+	c.importing = c.action.Announce
+	if after := c.choice.State(); after != before {
+		c.Log.Debug("the import changed state", "from", before, "to", after)
 	}
 }
 
@@ -150,30 +173,4 @@ func (c *relayCopy) offerOnward(now time.Duration, next *replica.Offer) {
 		next.SetImport(c.ID, c.hops, c.offeredAge)
 		next.Feeds.AddIf(c.hops < route.MaxHops, c.ID)
 	}
-}
-
-// shouldImport picks one of the two relays. If they cannot see each other
-// both try, and the sender picks.
-func (c *relayCopy) shouldImport(now time.Duration, peers []*replica.Peer, able bool) bool {
-	var sibling *replica.Peer
-	if i := slices.IndexFunc(peers, c.isOurRelay); i >= 0 {
-		sibling = peers[i]
-	}
-	// A relay that is cut from the origin must not go round by a region that its sibling feeds.
-	if c.deaf.Follow(now, !c.hears && sibling != nil && sibling.Offered().Hears.Has(c.ID), handover) {
-		able = false
-	}
-	if c.preferred() {
-		return able
-	}
-	vacant := able && (sibling == nil || !sibling.Offered().Imports(c.ID))
-	if vacant && sibling != nil {
-		wait := handover
-		// While their files differ neither may be preferred. In step, they would stand in and give way for ever.
-		if c.Options.Self.Name > sibling.Remote.Name {
-			wait += handover / 2
-		}
-		return c.standIn.Follow(now, true, wait)
-	}
-	return c.standIn.Follow(now, vacant, 0)
 }

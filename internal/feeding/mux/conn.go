@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
@@ -82,11 +83,17 @@ type Conn struct {
 	ping        uint64
 	pingArrived time.Duration
 	nextPing    time.Duration
+
+	// See meter.go for these. inFrame says that Next is running, and so may have taken a stream out of its queue.
+	meter            health.Meter
+	inFrame          bool
+	padding          int
+	remoteBacklogged bool
 }
 
 // New returns a connection that has just opened. wake, which must not block, says that Next may have something to send.
 func New(now time.Duration, options Options, endpoint Endpoint, wake func()) *Conn {
-	return &Conn{options: options, endpoint: endpoint, wake: wake, opened: now, nextPing: now}
+	return &Conn{options: options, endpoint: endpoint, wake: wake, opened: now, nextPing: now, meter: health.NewMeter(now)}
 }
 
 // StayQuietUntil holds back every frame until some time. Call it before the first Next.
@@ -95,11 +102,16 @@ func (c *Conn) StayQuietUntil(at time.Duration) { c.quietUntil = at }
 // Wake says that the endpoint has something for the next frame's header.
 func (c *Conn) Wake() { c.wake() }
 
-// Tick wakes the connection if a ping is due.
+// Tick keeps the meter running, and wakes the connection if a ping or padding is due.
 func (c *Conn) Tick(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now >= c.nextPing {
+	if c.inFrame || c.hasWork() {
+		c.meter.Waited(now)
+	} else {
+		c.meter.Drained(now)
+	}
+	if now >= c.nextPing || c.padsFully() {
 		c.wake()
 	}
 }
@@ -130,21 +142,25 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if c.outboxOverflows() {
 		return errors.New(c.options.Name + " asks faster than it reads the answers")
 	}
-	if frame.Ping != 0 {
-		c.receivePing(now, frame.Ping)
-	}
 	pingSent := frontier.Never
 	if frame.Echo != 0 {
 		pingSent = c.SentAt(frame.Echo)
 	}
+	c.receivePing(now, &frame, pingSent)
 	return c.endpoint.ReadFrame(now, &frame, pingSent)
 }
 
-// receivePing gives every stream a turn, since each owes the ping a Progress.
-func (c *Conn) receivePing(now time.Duration, ping uint64) {
+// receivePing takes a frame's ping and echo. A ping gives every stream a turn, since each owes it a Progress.
+func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ping = ping
+	c.meter.Heard(now)
+	c.meter.Echoed(pingSent)
+	if frame.Ping == 0 {
+		return
+	}
+	c.remoteBacklogged = frame.Backlogged
+	c.ping = frame.Ping
 	c.pingArrived = now
 	for _, stream := range c.streams {
 		c.enqueue(stream, RowLane)

@@ -21,24 +21,36 @@ const (
 	MaxMessages = 16 << 10
 )
 
-// messagesField is the number of Frame.messages.
-var messagesField = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("messages").Number()
+// bytesForEachName is how much of a peer's report limit one entry of its health report counts as.
+const bytesForEachName = 32
+
+// The numbers of Frame.messages and Frame.health.
+var (
+	messagesField = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("messages").Number()
+	healthField   = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("health").Number()
+)
 
 // decodeFrame decodes a frame, unless it is over a limit.
 func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
-	messages := 0
+	messages, healthBytes := 0, 0
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
 		if length < 0 {
 			return protowire.ParseError(length)
 		}
-		if field == messagesField {
+		switch field {
+		case messagesField:
 			messages++
+		case healthField:
+			healthBytes += length
 		}
 		rest = rest[length:]
 	}
 	if messages > MaxMessages {
 		return fmt.Errorf("it has %d messages, and the limit is %d", messages, MaxMessages)
+	}
+	if healthBytes > c.options.MaxReport {
+		return fmt.Errorf("its health report has %d bytes, and the limit is %d", healthBytes, c.options.MaxReport)
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, frame); err != nil {
 		return err
@@ -46,6 +58,10 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	partitions, offer := c.options.Partitions, frame.Offer
 	if max(len(offer.GetFeeds()), len(offer.GetHears()), len(offer.GetHops()), len(offer.GetAges())) > partitions {
 		return errors.New("it offers more partitions than there are")
+	}
+	said := frame.Health
+	if names := len(said.GetSiblings()) + len(said.GetComplaints()) + len(said.GetVerdicts()) + len(said.GetHearsay()); names*bytesForEachName > c.options.MaxReport {
+		return fmt.Errorf("its health report names %d relays, which is too many", names)
 	}
 	if len(frame.Report) > c.options.MaxReport {
 		return fmt.Errorf("its report has %d bytes, and the limit is %d", len(frame.Report), c.options.MaxReport)

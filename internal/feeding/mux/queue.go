@@ -106,7 +106,7 @@ func (c *Conn) Weight() int {
 			weight++
 		}
 	}
-	return max(weight, len(c.queues[LayerLane]))
+	return max(weight, len(c.queues[LayerLane]), c.padding)
 }
 
 // waiting returns how many partitions are waiting to send.

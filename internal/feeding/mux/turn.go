@@ -60,7 +60,8 @@ func (c *Conn) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 	c.endpoint.WriteHeader(turn, frame)
 	c.credit.earn(now, bytesPerSecond, c.options.Target)
 	// A turn is cut by an estimate, so one that falls a little short also ends the frame.
-	for size := proto.Size(frame); size < goal/2; {
+	size := proto.Size(frame)
+	for size < goal/2 {
 		stream := c.dequeue(&turn, bytesPerSecond)
 		if stream == nil {
 			break
@@ -80,8 +81,11 @@ func (c *Conn) Next(now time.Duration, dst []byte, bytesPerSecond float64) []byt
 			}
 		}
 	}
+	c.pad(frame, goal/2-size)
 	c.endpoint.WriteTrailer(frame)
-	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, frame) // fails only on a string, and a frame has none
+	start := len(dst)
+	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, frame) // fails only on a name that the configuration would refuse
+	c.endFrame(now, len(dst)-start)
 	return dst
 }
 
@@ -104,10 +108,13 @@ func (c *Conn) beginFrame(turn *Turn, bytesPerSecond float64) *wire.Frame {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.rate = bytesPerSecond
+	c.inFrame = true
 	turn.Ping, turn.PingArrived = c.ping, c.pingArrived
 	frame := &wire.Frame{}
 	if turn.Now >= c.nextPing {
 		frame.Ping = c.PingAt(turn.Now)
+		frame.Echo = c.ping
+		frame.Backlogged = math.IsInf(bytesPerSecond, 1) && c.meter.Read(turn.Now).Backlogged
 		c.nextPing = turn.Now + PingEvery(c.options.Target)
 	}
 	size := 0

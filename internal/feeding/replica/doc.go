@@ -17,6 +17,7 @@
 //   - rows come in by inbound.go, and go out by outbound.go, in the turns that package mux gives;
 //   - region.go has the feeds to other sites, which outlive their sessions;
 //   - history.go keeps copies of different logs apart;
+//   - health.go finds the relays that are sick, and tells the peers;
 //   - catalog.go passes down the tables and the bound that the origin recorded;
 //   - check.go has a sender vouch for rows that the receiver has at hand;
 //   - repair.go discards what memory has damaged;

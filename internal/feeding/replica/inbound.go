@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -30,6 +31,18 @@ type Inbound struct {
 // InboundFrom returns the session in which the copy receives from a peer, or nil.
 func (c *Copy) InboundFrom(peer *Peer) *Inbound {
 	return first(c.Inbound, func(in *Inbound) bool { return in.Peer == peer })
+}
+
+// SessionFrom says how far the copy has got in taking rows from a peer.
+func (c *Copy) SessionFrom(peer *Peer) failover.Session {
+	in := c.InboundFrom(peer)
+	switch {
+	case in == nil || in.Receiver.State() == feed.Opening:
+		return failover.NotAccepted
+	case in.Receiver.State() != feed.CaughtUp:
+		return failover.Behind
+	}
+	return failover.CaughtUp
 }
 
 // RemoteInbound returns the session in which the copy receives from another site, of which there is at most one.

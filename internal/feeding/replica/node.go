@@ -43,6 +43,7 @@ type Node struct {
 	reach     atomic.Int32
 	catalog   knownCatalog
 	incidents incidents
+	checkups  checkups
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
@@ -57,6 +58,7 @@ func New(options Options, hooks Hooks) *Node {
 	n := &Node{options: options, hooks: hooks, copies: make([]atomic.Pointer[Copy], options.Partitions)}
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&Offer{})
+	n.checkups.init(options)
 	return n
 }
 
@@ -124,6 +126,7 @@ func (n *Node) Tick(now time.Duration) {
 	if n.hooks.AfterTick != nil {
 		n.hooks.AfterTick(now)
 	}
+	n.checkUp(now, peers)
 	if !next.equal(n.offer.Load()) {
 		n.offer.Store(next)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
@@ -71,7 +72,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	}
 	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
-	if !c.Policy.Admit(now, s.Peer, request, theirs) || !c.attachFeed(out) {
+	if !c.Policy.Admit(now, s.Peer, request, theirs) || !c.attachFeed(now, out) {
 		s.Post(endMessage())
 		return
 	}
@@ -82,23 +83,30 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.notify()
 }
 
-// attachFeed finds a session its feed. It fails if the region's other relay has that.
-func (c *Copy) attachFeed(out *Outbound) bool {
+// attachFeed finds a session its feed. It fails if another relay of the same region has the better claim to that.
+func (c *Copy) attachFeed(now time.Duration, out *Outbound) bool {
 	remote := out.Peer.Remote
 	if remote.Site == c.Options.Self.Site {
 		out.Feed = c.Partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
 		return true
 	}
 	region := c.RegionFor(remote.Site, out.Claimed)
-	if rival := region.Session; rival != nil {
-		// While their files differ both may claim to be preferred, and would displace each other for ever.
-		if (!out.preferred || rival.preferred) && rival.Peer.Remote.Name != remote.Name {
-			return false
-		}
-		c.end(rival)
+	var holder *failover.Claim
+	if region.Session != nil {
+		holder = new(region.Session.claim())
+	}
+	if !region.arbiter.Admits(now, out.claim(), holder) {
+		return false
+	}
+	if region.Session != nil {
+		c.end(region.Session)
 	}
 	region.Session, out.Region, out.Feed = out, region, region.Feed
 	return true
+}
+
+func (out *Outbound) claim() failover.Claim {
+	return failover.Claim{Relay: out.Peer.Remote.Name, Displace: out.preferred, Sick: out.Peer.replaceable()}
 }
 
 func (c *Copy) closeOutbound(out *Outbound, keep retention) {

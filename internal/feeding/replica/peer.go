@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -32,10 +33,13 @@ type Peer struct {
 	node      *Node
 	direction Direction
 	closed    atomic.Bool
-	offer     atomic.Pointer[Offer] // the remote's
+	offer     atomic.Pointer[Offer]         // the remote's
+	health    atomic.Pointer[health.Report] // the remote's, or nil
 	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
 	fed, subscribed atomic.Bool
 
+	// Only Tick uses this. It says that some session from the peer has not caught up yet.
+	catchingUp bool
 	// Only Receive uses this.
 	decoder coding.Decoder
 	// Only Next uses these.
@@ -48,6 +52,7 @@ type Peer struct {
 	report        []byte
 	reportArrived time.Duration
 	offerSent     *Offer
+	healthSent    *health.Report
 }
 
 // Connect adds a peer. wake, which must not block, says that Next may have something to send.
@@ -107,7 +112,7 @@ func (p *Peer) Offered() *Offer { return p.offer.Load() }
 func (p *Peer) tick(now time.Duration) {
 	p.Conn.Tick(now)
 	p.mu.Lock()
-	news := p.lacksRoutes()
+	news := p.lacksRoutes() || p.healthSent != p.node.checkups.findings.Load().report
 	p.mu.Unlock()
 	for _, hooks := range p.node.hooks.Peers {
 		if hooks.HasNews != nil && hooks.HasNews(p) {
@@ -137,6 +142,18 @@ func (p *Peer) offerToSend(withPing bool) *wire.Offer {
 	return nil
 }
 
+// healthToSend returns the node's health report if the peer has not had it, or nil.
+func (p *Peer) healthToSend() *wire.Health {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	report := p.node.checkups.findings.Load().report
+	if report == p.healthSent {
+		return nil
+	}
+	p.healthSent = report
+	return report.Message()
+}
+
 // reportToSend returns the node's status report if that is due to go to this peer, or nil.
 func (p *Peer) reportToSend(now time.Duration) []byte {
 	if p.direction != Upstream || now < p.nextReport {
@@ -159,6 +176,7 @@ func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
 		frame.Report = p.reportToSend(turn.Now)
 	}
 	frame.Offer = p.offerToSend(frame.Ping != 0)
+	frame.Health = p.healthToSend()
 	for _, hooks := range p.node.hooks.Peers {
 		if hooks.WriteHeader != nil {
 			hooks.WriteHeader(p.Peer, turn, frame)
@@ -171,6 +189,9 @@ func (p endpoint) WriteTrailer(frame *wire.Frame) { frame.Catalog = p.catalogToS
 func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
 	if frame.Offer != nil {
 		p.offer.Store(offerFrom(frame.Offer))
+	}
+	if frame.Health != nil {
+		p.health.Store(health.ReportFrom(frame.Health))
 	}
 	if frame.Report != nil {
 		p.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -20,6 +21,7 @@ type RegionFeed struct {
 	// LastFed is when the feed was last in use, if the policy keeps track of that.
 	LastFed time.Duration
 
+	arbiter failover.Arbiter
 	// keep is how long the feed is worth keeping since its last session ended. ExpireRegions turns that into expires.
 	keep    retention
 	expires time.Duration

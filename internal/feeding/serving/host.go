@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -69,6 +70,7 @@ type hostCopy struct {
 
 func (c *hostCopy) Tick(now time.Duration, peers []*replica.Peer, _ *replica.Offer) {
 	c.Verify(now)
+	c.Node.WatchRelays(c.relays)
 	c.followImporter(now, peers)
 	c.hurryIfBlocked(now)
 }
@@ -77,24 +79,23 @@ func (c *hostCopy) isOurRelay(peer *replica.Peer) bool {
 	return peer.Local() && peer.Remote.Role == replica.Relay && slices.Contains(c.relays, peer.Remote.Name)
 }
 
-// followImporter has a host take rows from the relay that imports them. Any other has
-// only what that one gave it, so it stands by: connected, but with no session.
-//
-// In any doubt the host takes from all, and it leaves one only once it has caught up with
-// the importer. So a wrong guess costs work, and never rows.
+// followImporter keeps sessions with the relays that failover.Follow picks: as a rule, only the one that imports.
 func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
-	// Until it is restored, a host needs the word of every relay that may have fed it.
-	served := c.Restored() && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool {
-		alive := in.Peer.Silence(now) <= pingsOfSilence*mux.PingEvery(c.Options.Target)
-		return alive && in.Receiver.State() == feed.CaughtUp && in.Peer.Offered().Imports(c.ID)
-	})
+	var relays []*replica.Peer
+	var sources []failover.Source
 	for _, peer := range peers {
-		if !c.isOurRelay(peer) {
-			continue
+		if c.isOurRelay(peer) {
+			relays = append(relays, peer)
+			sources = append(sources, failover.Source{
+				Imports: peer.Offered().Imports(c.ID), Session: c.SessionFrom(peer), Failing: peer.Stuck(),
+				Silent: peer.Silence(now) > pingsOfSilence*mux.PingEvery(c.Options.Target),
+			})
 		}
-		if !served || peer.Offered().Imports(c.ID) {
-			c.Subscribe(now, peer, nil)
-		} else if in := c.InboundFrom(peer); in != nil {
+	}
+	for i, follow := range failover.Follow(sources, c.Restored()) {
+		if follow {
+			c.Subscribe(now, relays[i], nil)
+		} else if in := c.InboundFrom(relays[i]); in != nil {
 			c.Unsubscribe(in)
 		}
 	}

@@ -21,6 +21,7 @@ var (
 	feedsLimitMetric = metric("feed_memory_limit_bytes", "The most that feeds may take: feeds.memory.")
 	ageMetric        = metric("frontier_age_seconds", "The age of the node's oldest frontier; +Inf while one has no proof.")
 	partitionsMetric = metric("partitions", "Partitions held.")
+	importedMetric   = metric("imported_partitions", "Partitions that this node brings into its region.")
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
 	auditsMetric     = metric("audits_total", "Audits of this node's copies that have finished.")
 	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that send raw rows, and do not yet forward coded blocks.")
@@ -44,7 +45,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
-		feedsMetric, feedsLimitMetric, spilledMetric, rawFeedsMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric,
 	} {
 		out <- description
 	}
@@ -57,7 +58,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	var total replica.CopyStatus
-	var age, notReady, rawFeeds float64
+	var age, notReady, imported, rawFeeds float64
 	for _, held := range state.Copies {
 		total.Rows += held.Rows
 		total.Tombstones += held.Tombstones
@@ -65,6 +66,9 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		total.Audits += held.Audits
 		total.Mended += held.Mended
 		age = max(age, seconds(held.Age))
+		if held.ImportsFrom != "" {
+			imported++
+		}
 		if held.NotReady != nil {
 			notReady++
 		}
@@ -82,6 +86,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge(feedsLimitMetric, float64(state.FeedLimit))
 	gauge(ageMetric, age)
 	gauge(partitionsMetric, float64(len(state.Copies)))
+	gauge(importedMetric, imported)
 	gauge(notReadyMetric, notReady)
 	gauge(rawFeedsMetric, rawFeeds)
 	out <- prometheus.MustNewConstMetric(auditsMetric, prometheus.CounterValue, float64(total.Audits))

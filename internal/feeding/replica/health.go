@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+)
+
+// checkupEvery is how often a node judges its connections. It also limits how often its report can change.
+const checkupEvery = 200 * time.Millisecond
+
+// checkups joins package health to a node's connections. Every node does the same, with the peers that it
+// has: it judges the relays of other sites, and complains of those in its own.
+type checkups struct {
+	// These are Tick's own.
+	judge         *health.Judge
+	neighbourhood *health.Neighbourhood
+	sendsSlowly   health.Symptom
+	next          time.Duration
+	// relays is the names that policies have passed to WatchRelays since the last checkup.
+	relays map[string]bool
+
+	paused   atomic.Bool
+	findings atomic.Pointer[findings]
+}
+
+// findings is the outcome of a checkup. It is not changed once shared.
+type findings struct {
+	report *health.Report
+	// verdicts are the node's own, about relays of other sites. bypassed is health.Neighbourhood.Bypassed.
+	verdicts, bypassed []health.Verdict
+	// suspected names the relays of this region that any sender has found sick, as far as this node has heard.
+	suspected []string
+	// stuck is health.Neighbourhood.Stuck.
+	stuck []string
+}
+
+func (h *checkups) init(options Options) {
+	h.judge = health.NewJudge(options.Target, options.Log)
+	h.neighbourhood = health.NewNeighbourhood(options.Target)
+	h.sendsSlowly = health.NewSymptom(health.Patience(options.Target))
+	h.relays = map[string]bool{}
+	h.findings.Store(&findings{report: &health.Report{}})
+}
+
+// WatchRelays says that some relays of the node's region hold one of its partitions. A policy calls it on every tick.
+func (n *Node) WatchRelays(names []string) {
+	for _, name := range names {
+		n.checkups.relays[name] = true
+	}
+}
+
+// SetPaused says whether the node's process keeps being stopped, which only its driver can tell.
+func (n *Node) SetPaused(paused bool) { n.checkups.paused.Store(paused) }
+
+// Suspicion says how far a relay of this region should be passed over: 2 if the given sender, which may
+// be nil, has found it sick; 1 if another sender has; and otherwise 0. So a relay that is sick towards
+// one sender gives up all its jobs, unless its sibling is sick towards another.
+func (n *Node) Suspicion(relay string, sender *Peer) int {
+	if sender != nil && slices.Contains(sender.healthReport().Verdicts, relay) {
+		return 2
+	}
+	if slices.Contains(n.checkups.findings.Load().suspected, relay) {
+		return 1
+	}
+	return 0
+}
+
+// Stuck reports whether the peer is a relay of this region whose rows have not been getting to this node.
+func (p *Peer) Stuck() bool {
+	return slices.Contains(p.node.checkups.findings.Load().stuck, p.Remote.Name)
+}
+
+// replaceable reports whether this node has found the peer sick, and can feed another relay in its place.
+func (p *Peer) replaceable() bool {
+	return slices.ContainsFunc(p.node.checkups.findings.Load().verdicts, func(verdict health.Verdict) bool {
+		return verdict.Relay == p.Remote.Name && verdict.Replaceable
+	})
+}
+
+var noReport = &health.Report{}
+
+func (p *Peer) healthReport() *health.Report {
+	if report := p.health.Load(); report != nil {
+		return report
+	}
+	return noReport
+}
+
+// connections is a node's peers, sorted by what they are to it.
+type connections struct{ remoteRelays, localRelays, hosts []health.Peer }
+
+func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connections) {
+	for _, p := range peers {
+		gauges := p.Gauges(now)
+		each := health.Peer{
+			Name: p.Remote.Name, Site: p.Remote.Site, Incarnation: p.Remote.Incarnation,
+			Reading: gauges.Reading, Late: gauges.Late, Report: p.health.Load(),
+			FallingBehind: gauges.RemoteBacklogged && !p.catchingUp,
+		}
+		p.catchingUp = false
+		switch {
+		case p.Remote.Role == Relay && p.Local():
+			all.localRelays = append(all.localRelays, each)
+		case p.Remote.Role == Relay:
+			all.remoteRelays = append(all.remoteRelays, each)
+		case p.Remote.Role == Host:
+			all.hosts = append(all.hosts, each)
+		}
+	}
+	return all
+}
+
+// checkUp follows the copies' ticks.
+func (n *Node) checkUp(now time.Duration, peers []*Peer) {
+	h, self := &n.checkups, n.options.Self.Name
+	if now < h.next {
+		return
+	}
+	h.next = now + checkupEvery
+	delete(h.relays, self)
+	relays := slices.Sorted(maps.Keys(h.relays))
+	clear(h.relays)
+
+	all := n.readConnections(now, peers)
+	h.judge.Step(now, all.remoteRelays)
+	h.neighbourhood.Observe(now, relays, all.localRelays)
+
+	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays)}
+	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
+	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
+	found := &findings{verdicts: h.judge.Verdicts(), bypassed: h.neighbourhood.Bypassed(self), stuck: h.neighbourhood.Stuck()}
+	for _, verdict := range found.verdicts {
+		report.Verdicts = append(report.Verdicts, verdict.Relay)
+	}
+	report.Hearsay, found.suspected = suspects(append(slices.Clip(relays), self), peers)
+
+	found.report = h.findings.Load().report
+	if !report.Equal(found.report) {
+		found.report = report
+	}
+	h.findings.Store(found)
+	n.padConnections(now, peers, slices.Contains(found.suspected, self))
+}
+
+func (h *checkups) trouble(now time.Duration, remoteRelays []health.Peer) health.Cause {
+	severity := health.Absent
+	if health.SendsSlowly(remoteRelays) {
+		severity = health.Present
+	}
+	h.sendsSlowly.Observe(now, severity)
+	switch {
+	case h.paused.Load():
+		return health.Paused
+	case h.sendsSlowly.Lasts():
+		return health.SlowToSend
+	}
+	return health.Well
+}
+
+func (n *Node) isReady(now time.Duration) bool {
+	for c := range n.Copies {
+		var status CopyStatus
+		c.RLock()
+		c.Policy.Describe(now, &status)
+		c.RUnlock()
+		if status.NotReady != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// suspects returns which of a region's relays some sender has found sick: as this node has heard from the
+// senders themselves, and with what other relays have heard. Only the first is passed on, or a rumour would never die.
+func suspects(relays []string, peers []*Peer) (firstHand, all []string) {
+	for _, name := range relays {
+		direct, indirect := false, false
+		for _, p := range peers {
+			switch {
+			case p.Remote.Role == Host:
+			case p.Local():
+				indirect = indirect || slices.Contains(p.healthReport().Hearsay, name)
+			default:
+				direct = direct || slices.Contains(p.healthReport().Verdicts, name)
+			}
+		}
+		if direct {
+			firstHand = append(firstHand, name)
+		}
+		if direct || indirect {
+			all = append(all, name)
+		}
+	}
+	return firstHand, all
+}
+
+// padConnections loads the connections that the judge is probing, with half as many streams as their site has. A relay
+// that has been found sick also pads its pings to its siblings: with no rows to send, it would hide a loss of large packets.
+func (n *Node) padConnections(now time.Duration, peers []*Peer, suspected bool) {
+	for _, p := range peers {
+		if p.Remote.Role != Relay {
+			continue
+		}
+		streams := 0
+		if p.Local() && suspected {
+			streams = 1
+		} else if !p.Local() && n.checkups.judge.Probes(now, p.Remote.Name) {
+			streams = max(1, streamsTo(now, p.Remote.Site, peers)/2)
+		}
+		p.SetPadding(streams)
+	}
+}
+
+func streamsTo(now time.Duration, site string, peers []*Peer) (streams int) {
+	for _, p := range peers {
+		if p.Remote.Site == site {
+			streams += p.Gauges(now).Streams
+		}
+	}
+	return streams
+}
