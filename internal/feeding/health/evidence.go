@@ -93,13 +93,18 @@ func regionEvidence(suspect, witness *Peer) (evidence Evidence, found bool) {
 	case against.Hosts > inReturn.Hosts:
 		// A witness that is not ready would leave all its hosts waiting while it caught up, for the sake of a few.
 		return evidence, witness.Report.Ready || against.MostHosts
-	case against.Hosts < inReturn.Hosts || !against.Unreachable || !inReturn.Unreachable:
+	case !evenlyCut(suspect, witness) || !against.NoHosts || !inReturn.NoHosts:
 		return evidence, false
 	}
-	// The two cannot talk, and the hosts take no side. If each kept its partitions, both would go stale on the
-	// other's. All senders must pick the same one, without talking to each other, so the name decides.
-	evidence.Hosts = 0
+	// The two are their partitions' only hosts. If each kept its jobs, both would go stale on the other's
+	// partitions. All senders must pick the same one, without talking to each other, so the name decides.
 	return evidence, witness.Report.Ready && (!suspect.Report.Ready || witness.Name < suspect.Name)
+}
+
+// evenlyCut reports whether two siblings cannot talk, and the hosts take no side.
+func evenlyCut(a, b *Peer) bool {
+	aboutB, aboutA := a.Report.About(b.Name), b.Report.About(a.Name)
+	return aboutA.Unreachable && aboutB.Unreachable && aboutA.Hosts == aboutB.Hosts
 }
 
 // SendsSlowly reports whether a relay's own connections to other regions show that it is at fault:

@@ -158,7 +158,7 @@ func TestHostsDecideBetweenRelaysThatCannotTalk(t *testing.T) {
 		{19, 0, true, []string{"a"}},
 		{1, 0, true, []string{"a"}},
 		{2, 3, true, []string{"b"}},
-		{0, 0, true, []string{"b"}},
+		{0, 0, true, nil},
 		{1, 0, false, nil},
 		{19, 0, false, []string{"a"}},
 	} {
@@ -171,6 +171,19 @@ func TestHostsDecideBetweenRelaysThatCannotTalk(t *testing.T) {
 		c.run(target)
 		c.expect(2 * len(each.sick))
 	}
+}
+
+func TestRelaysThatCannotTalkKeepTheirJobsUnlessTheyAreTheOnlyHosts(t *testing.T) {
+	c := newCourt(t)
+	c.cutApart(0, 0)
+	c.run(target)
+	c.expect(0)
+	if cuts := c.judge.Cuts(c.now); len(cuts) != 1 {
+		t.Fatalf("the cuts are %v", cuts)
+	}
+	c.a.Report.Complaints[0].NoHosts, c.b.Report.Complaints[0].NoHosts = true, true
+	c.run(target)
+	c.expect(1, "b")
 }
 
 func TestLyingHostsAloneMoveNothing(t *testing.T) {

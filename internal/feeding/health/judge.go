@@ -253,9 +253,7 @@ func (j *Judge) move(r *record, to State) {
 // accusation returns what the relays' reports hold against one.
 func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 	for _, witness := range j.siblings(r) {
-		// After a relay has been dead or cut off from everything, the complaints about it take a while to be withdrawn.
-		settled := now-max(r.lastSilent, witness.lastSilent) >= 2*longestDelay+2*j.patience
-		if evidence, found := regionEvidence(r.connection, witness.connection); found && settled && witness.mayAccuse(now, r) {
+		if evidence, found := regionEvidence(r.connection, witness.connection); found && j.settled(now, r, witness) && witness.mayAccuse(now, r) {
 			return evidence, true
 		}
 		trouble := r.connection.Report.Trouble
@@ -264,6 +262,12 @@ func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 		}
 	}
 	return Evidence{}, false
+}
+
+// settled reports whether two relays' complaints about each other can be believed. After
+// one has been dead, or cut off from everything, those take a while to be withdrawn.
+func (j *Judge) settled(now time.Duration, a, b *record) bool {
+	return now-max(a.lastSilent, b.lastSilent) >= 2*longestDelay+2*j.patience
 }
 
 // mayAccuse keeps two relays that cannot talk from taking turns. The one that lost has been stale ever since, so
@@ -343,4 +347,20 @@ func (j *Judge) Verdicts() (verdicts []Verdict) {
 		verdicts = append(verdicts, Verdict{Relay: r.name, State: r.state, Evidence: r.evidence, Replaceable: replaceable})
 	}
 	return verdicts
+}
+
+// Cuts names one of each two siblings that cannot talk, though both get rows to their hosts.
+// Neither loses a job, but each goes stale on the other's partitions, so an operator should know.
+func (j *Judge) Cuts(now time.Duration) (cuts []Verdict) {
+	for _, r := range j.inOrder() {
+		if r.connection == nil || r.state.verdictInForce() {
+			continue
+		}
+		for _, other := range j.siblings(r) {
+			if other.name < r.name && !other.state.verdictInForce() && j.settled(now, r, other) && evenlyCut(r.connection, other.connection) {
+				cuts = append(cuts, Verdict{Relay: r.name, State: r.state, Evidence: Evidence{Cause: CutFromRegion, Witness: other.name}})
+			}
+		}
+	}
+	return cuts
 }

@@ -95,7 +95,7 @@ func (n *Neighbourhood) Complaints(now time.Duration, self string, hosts []Peer)
 	var complaints []Complaint
 	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
 		relay := n.relays[name]
-		complaint := Complaint{Relay: name, Own: relay.fails(), Unreachable: relay.unreachable.Lasts()}
+		complaint := Complaint{Relay: name, Own: relay.fails(), Unreachable: relay.unreachable.Lasts(), NoHosts: len(reached) == 0}
 		for _, report := range reached {
 			if report.About(name).Own {
 				complaint.Hosts++

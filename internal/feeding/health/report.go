@@ -34,6 +34,8 @@ type Complaint struct {
 	Hosts int
 	// MostHosts: those are at least half of the hosts that the complaining relay reaches.
 	MostHosts bool
+	// NoHosts: the complaining relay reaches no plain host at all.
+	NoHosts bool
 }
 
 // About returns the complaint about a relay, which is the zero value if there is none.
@@ -58,7 +60,7 @@ func (r *Report) Message() *wire.Health {
 	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
-			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts,
+			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
 		})
 	}
 	return message
@@ -72,7 +74,7 @@ func ReportFrom(message *wire.Health) *Report {
 	}
 	for _, c := range message.Complaints {
 		report.Complaints = append(report.Complaints, Complaint{
-			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: int(c.Hosts), MostHosts: c.MostHosts,
+			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: int(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
 		})
 	}
 	return report

@@ -30,8 +30,8 @@ type checkups struct {
 // findings is the outcome of a checkup. It is not changed once shared.
 type findings struct {
 	report *health.Report
-	// verdicts are the node's own, about relays of other sites. bypassed is health.Neighbourhood.Bypassed.
-	verdicts, bypassed []health.Verdict
+	// verdicts are the node's own, about relays of other sites. notices are sicknesses that cost no job.
+	verdicts, notices []health.Verdict
 	// suspected names the relays of this region that any sender has found sick, as far as this node has heard.
 	suspected []string
 	// stuck is health.Neighbourhood.Stuck.
@@ -132,7 +132,8 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays)}
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
 	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
-	found := &findings{verdicts: h.judge.Verdicts(), bypassed: h.neighbourhood.Bypassed(self), stuck: h.neighbourhood.Stuck()}
+	found := &findings{verdicts: h.judge.Verdicts(), stuck: h.neighbourhood.Stuck()}
+	found.notices = append(h.judge.Cuts(now), h.neighbourhood.Bypassed(self)...)
 	for _, verdict := range found.verdicts {
 		report.Verdicts = append(report.Verdicts, verdict.Relay)
 	}

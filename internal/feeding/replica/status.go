@@ -67,7 +67,7 @@ type PeerStatus struct {
 func (n *Node) Status(now time.Duration) Status {
 	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
 	found := n.checkups.findings.Load()
-	status.Sick = slices.Concat(found.verdicts, found.bypassed)
+	status.Sick = slices.Concat(found.verdicts, found.notices)
 	for c := range n.Copies {
 		held := c.Status(now)
 		status.Copies = append(status.Copies, held)

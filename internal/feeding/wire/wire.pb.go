@@ -261,6 +261,7 @@ type Complaint struct {
 	Unreachable   bool                   `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Hosts         uint32                 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	MostHosts     bool                   `protobuf:"varint,5,opt,name=most_hosts,json=mostHosts,proto3" json:"most_hosts,omitempty"`
+	NoHosts       bool                   `protobuf:"varint,6,opt,name=no_hosts,json=noHosts,proto3" json:"no_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *Complaint) GetHosts() uint32 {
 func (x *Complaint) GetMostHosts() bool {
 	if x != nil {
 		return x.MostHosts
+	}
+	return false
+}
+
+func (x *Complaint) GetNoHosts() bool {
+	if x != nil {
+		return x.NoHosts
 	}
 	return false
 }
@@ -2797,14 +2805,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\rR\atrouble\x12\x1a\n" +
 	"\bverdicts\x18\x05 \x03(\tR\bverdicts\x12\x18\n" +
-	"\ahearsay\x18\x06 \x03(\tR\ahearsay\"\x8a\x01\n" +
+	"\ahearsay\x18\x06 \x03(\tR\ahearsay\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12 \n" +
 	"\vunreachable\x18\x03 \x01(\bR\vunreachable\x12\x14\n" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"most_hosts\x18\x05 \x01(\bR\tmostHosts\"K\n" +
+	"most_hosts\x18\x05 \x01(\bR\tmostHosts\x12\x19\n" +
+	"\bno_hosts\x18\x06 \x01(\bR\anoHosts\"K\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +

@@ -57,6 +57,7 @@ type relay struct {
 	importer *importer.Node
 	catalog  catalogCache
 	monitor  *status.Relay
+	disk     *diskWatch
 	plan     atomic.Pointer[route.Plan]
 	others   *otherHosts
 	// lookups and chores are nil unless the relay serves.
@@ -91,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	r.catalog = catalogCache{node: r.node.Replica.Node, folder: folder, label: r.catalogLabel, log: options.Log}
 	r.catalog.load()
+	r.disk = newDiskWatch(folder, watcher.Current().Staleness.Target)
 	watcher.Recorded = r.node.Replica.Catalog
 	r.others = newOtherHosts(options.Security.Credentials)
 	defer r.others.close()
@@ -135,6 +137,8 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
 	tasks.Go(func() error { r.catalog.keepSaved(ctx); return nil })
 	tasks.Go(func() error { r.holdShare(ctx); return nil })
+	tasks.Go(func() error { watchPauses(ctx, r.node.Replica.SetPaused); return nil })
+	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {
@@ -150,7 +154,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 
 // trouble returns what an operator should put right, or nil.
 func (r *relay) trouble() error {
-	return errors.Join(r.watcher.Refusal(), r.watcher.Current().Disagreement(r.node.Replica.Catalog()))
+	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), r.watcher.Current().Disagreement(r.node.Replica.Catalog()))
 }
 
 // holdShare lets the relay spend its part of the links out of its region. Where
