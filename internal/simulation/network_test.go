@@ -31,11 +31,13 @@ type network struct {
 	localRowBytes int
 	// stalling is a node that stays connected, and accepts subscriptions, but never ends one's comparison.
 	stalling *node
+	// timeout is how long an end waits for a frame. It is silence, unless a test sets it.
+	timeout time.Duration
 }
 
 func newNetwork(random *rand.Rand) network {
 	return network{
-		cuts: map[[2]string]int{}, rowBytesTo: map[string]int{},
+		cuts: map[[2]string]int{}, rowBytesTo: map[string]int{}, timeout: silence,
 		rate: pick(random, 1500.0, 3000, 20_000), localRate: pick(random, 30_000, math.Inf(1)),
 	}
 }
@@ -123,7 +125,8 @@ func (w *world) transmit(c *connection, i int) {
 	if from.node.Site != to.node.Site {
 		rate = w.rate
 	}
-	for from.credit = min(from.credit, 0) + rate*step.Seconds(); from.credit > 0; {
+	carried := min(rate, from.node.sickness.rateWith(to.node), to.node.sickness.rateWith(from.node))
+	for from.credit = min(from.credit, 0) + carried*step.Seconds(); from.credit > 0; {
 		bytes := from.peer.Next(w.clock(from.node), nil, rate)
 		if len(bytes) == 0 {
 			return
@@ -155,6 +158,9 @@ func (w *world) deliver(c *connection, i, most int) {
 	}
 	for ; most > 0 && len(to.inbox) > 0 && to.inbox[0].arrives <= w.now && !w.blocked(from.node, to.node); most-- {
 		next := to.inbox[0]
+		if len(next.bytes) > largePacket && w.losesLarge(from.node, to.node) {
+			break
+		}
 		to.inbox, to.heard = to.inbox[1:], w.now
 		if next.bytes == nil {
 			w.hangUp(c, i, false)
@@ -170,7 +176,7 @@ func (w *world) deliver(c *connection, i, most int) {
 		}
 	}
 	// A frame's time on a slow link is not silence.
-	if w.now-to.heard > silence && (from.credit >= 0 || from.peer == nil || w.blocked(from.node, to.node) || w.now-to.heard > 4*silence) {
+	if w.now-to.heard > w.timeout && (from.credit >= 0 || from.peer == nil || w.blocked(from.node, to.node) || w.now-to.heard > 4*w.timeout) {
 		w.hangUp(c, i, true)
 	}
 }

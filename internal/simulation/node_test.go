@@ -42,7 +42,8 @@ type node struct {
 	// takesOnlyRaw has the node subscribe as a release does that knows nothing of forwarded blocks.
 	takesOnlyRaw bool
 	member
-	holding holding
+	holding  holding
+	sickness sickness
 }
 
 func (n *node) running() bool { return n.replica != nil && !n.paused }
@@ -67,7 +68,7 @@ func (w *world) start(n *node) {
 	}
 	switch n.Role {
 	case replica.Origin:
-		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders()})
+		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders(), Admit: w.admits})
 		n.replica = n.exporter.Node
 	case replica.Relay:
 		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Lenders: w.lenders()})

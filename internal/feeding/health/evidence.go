@@ -70,7 +70,7 @@ func (p *Peer) failing() bool {
 }
 
 // carrying reports whether a connection between sites is shown to be sound, which takes a full load.
-func (p *Peer) carrying() bool { return p.Reading.Backlogged && p.Reading.Share() >= goodShare }
+func (p *Peer) carrying() bool { return p.Reading.Confirmed && p.Reading.Share() >= goodShare }
 
 // linkIsSound reports whether what two relays take in shows that the link to their site is not the bottleneck.
 func linkIsSound(suspect, witness Reading) bool {

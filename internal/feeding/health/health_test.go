@@ -15,8 +15,8 @@ const (
 
 var (
 	idle    = Reading{}
-	full    = Reading{Backlogged: true, Sent: 99, Allowed: 100}
-	trickle = Reading{Backlogged: true, Sent: 10, Allowed: 100}
+	full    = Reading{Backlogged: true, Confirmed: true, Sent: 99, Allowed: 100}
+	trickle = Reading{Backlogged: true, Confirmed: true, Sent: 10, Allowed: 100}
 	stalled = Reading{Stalled: true}
 )
 
@@ -178,7 +178,7 @@ func TestRelaysThatCannotTalkKeepTheirJobsUnlessTheyAreTheOnlyHosts(t *testing.T
 	c.cutApart(0, 0)
 	c.run(target)
 	c.expect(0)
-	if cuts := c.judge.Cuts(c.now); len(cuts) != 1 {
+	if cuts := c.judge.Cuts(); len(cuts) != 1 {
 		t.Fatalf("the cuts are %v", cuts)
 	}
 	c.a.Report.Complaints[0].NoHosts, c.b.Report.Complaints[0].NoHosts = true, true

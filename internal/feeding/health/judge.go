@@ -61,6 +61,9 @@ type record struct {
 
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
+	// cut is for [Judge.Cuts], and cutFrom names the sibling.
+	cut     Symptom
+	cutFrom string
 
 	// A relay that has no load is probed when a sibling fails, to see whether it would do better.
 	comparedWith             string
@@ -78,7 +81,7 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.patience) }
 
 // probeLength leaves time for a meter to settle, and for its reading to last.
-func (j *Judge) probeLength() time.Duration { return 2*window + j.patience }
+func (j *Judge) probeLength() time.Duration { return 3*window + j.patience }
 
 // Step takes the node's connections to the relays of other sites, and moves each relay to its next state. Call it several times a second.
 func (j *Judge) Step(now time.Duration, connections []Peer) {
@@ -104,7 +107,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	first := j.firstBackoff()
 	return &record{
 		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation, lastSilent: now,
-		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window),
+		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window), cut: NewSymptom(2 * j.patience),
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
 		betweenFailedComparisons: Backoff{First: first, Longest: 2 * first},
@@ -173,6 +176,7 @@ func (j *Judge) step(now time.Duration, r *record) {
 		evidence, found = j.shortfall(r)
 	}
 	j.compareWithIdleSiblings(now, r)
+	j.observeCut(now, r)
 
 	switch r.state {
 	case Healthy, OnTrial:
@@ -351,16 +355,22 @@ func (j *Judge) Verdicts() (verdicts []Verdict) {
 
 // Cuts names one of each two siblings that cannot talk, though both get rows to their hosts.
 // Neither loses a job, but each goes stale on the other's partitions, so an operator should know.
-func (j *Judge) Cuts(now time.Duration) (cuts []Verdict) {
+func (j *Judge) Cuts() (cuts []Verdict) {
 	for _, r := range j.inOrder() {
-		if r.connection == nil || r.state.verdictInForce() {
-			continue
-		}
-		for _, other := range j.siblings(r) {
-			if other.name < r.name && !other.state.verdictInForce() && j.settled(now, r, other) && evenlyCut(r.connection, other.connection) {
-				cuts = append(cuts, Verdict{Relay: r.name, State: r.state, Evidence: Evidence{Cause: CutFromRegion, Witness: other.name}})
-			}
+		if r.cut.Lasts() && !r.state.verdictInForce() {
+			cuts = append(cuts, Verdict{Relay: r.name, State: r.state, Evidence: Evidence{Cause: CutFromRegion, Witness: r.cutFrom}})
 		}
 	}
 	return cuts
+}
+
+// observeCut waits for the hosts to have their say, since they may notice a fault later than the relays do.
+func (j *Judge) observeCut(now time.Duration, r *record) {
+	severity := -Present
+	for _, other := range j.siblings(r) {
+		if other.name < r.name && !other.state.verdictInForce() && j.settled(now, r, other) && evenlyCut(r.connection, other.connection) {
+			severity, r.cutFrom = Present, other.name
+		}
+	}
+	r.cut.Observe(now, severity)
 }

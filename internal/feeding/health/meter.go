@@ -78,6 +78,7 @@ func (m *Meter) Read(now time.Duration) Reading {
 		Backlogged: m.ticked-m.waitingSince >= window,
 	}
 	if reading.Backlogged {
+		reading.Confirmed = m.confirmed >= m.waitingSince+window/2
 		reading.Sent, reading.Allowed = m.sent, m.allowed
 		// On a thin link a single frame takes much of a window. Not having sent the next one yet is no shortfall.
 		if m.sent < m.allowed && m.lastFrame > m.allowed/10 {
@@ -97,6 +98,8 @@ type Reading struct {
 	Stalled bool
 	// Backlogged: rows have been waiting for a while, without a break.
 	Backlogged bool
+	// Confirmed: some of that backlog is known to have been taken in, and not only to have been sent.
+	Confirmed bool
 	// Sent and Allowed are the bytes of about the last second. They are zero unless the
 	// connection is backlogged, and Allowed is zero inside a site.
 	Sent, Allowed float64

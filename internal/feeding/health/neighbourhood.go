@@ -17,6 +17,7 @@ type Neighbourhood struct {
 
 // neighbour outlives its connections, because one that loses its large packets breaks every few seconds.
 type neighbour struct {
+	incarnation       uint64
 	unreachable, slow Symptom
 	// stuck: those symptoms last, and show at this moment too.
 	stuck bool
@@ -35,14 +36,22 @@ func NewNeighbourhood(target time.Duration) *Neighbourhood {
 func (n *Neighbourhood) Observe(now time.Duration, names []string, connections []Peer) {
 	maps.DeleteFunc(n.relays, func(name string, _ *neighbour) bool { return !slices.Contains(names, name) })
 	for _, name := range names {
-		relay := n.relays[name]
-		if relay == nil {
-			// A stall has taken a while to show, so it needs less patience.
-			relay = &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience), bypassed: NewSymptom(2 * n.patience)}
+		relay, connection := n.relays[name], find(connections, name)
+		if relay == nil || connection != nil && connection.Incarnation != relay.incarnation {
+			relay = n.newNeighbour(connection) // one that has restarted begins with a clean record
 			n.relays[name] = relay
 		}
-		relay.observe(now, find(connections, name))
+		relay.observe(now, connection)
 	}
+}
+
+func (n *Neighbourhood) newNeighbour(connection *Peer) *neighbour {
+	// A stall has taken a while to show, so it needs less patience.
+	relay := &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience), bypassed: NewSymptom(3 * n.patience)}
+	if connection != nil {
+		relay.incarnation = connection.Incarnation
+	}
+	return relay
 }
 
 func (r *neighbour) observe(now time.Duration, connection *Peer) {

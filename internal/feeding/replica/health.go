@@ -69,6 +69,12 @@ func (n *Node) Suspicion(relay string, sender *Peer) int {
 	return 0
 }
 
+// SickRelays lists the relays that this node has found sick, for an operator.
+func (n *Node) SickRelays() []health.Verdict {
+	found := n.checkups.findings.Load()
+	return slices.Concat(found.verdicts, found.notices)
+}
+
 // Stuck reports whether the peer is a relay of this region whose rows have not been getting to this node.
 func (p *Peer) Stuck() bool {
 	return slices.Contains(p.node.checkups.findings.Load().stuck, p.Remote.Name)
@@ -133,7 +139,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
 	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
 	found := &findings{verdicts: h.judge.Verdicts(), stuck: h.neighbourhood.Stuck()}
-	found.notices = append(h.judge.Cuts(now), h.neighbourhood.Bypassed(self)...)
+	found.notices = append(h.judge.Cuts(), h.neighbourhood.Bypassed(self)...)
 	for _, verdict := range found.verdicts {
 		report.Verdicts = append(report.Verdicts, verdict.Relay)
 	}

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
-	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -14,8 +12,6 @@ import (
 type Status struct {
 	Copies []CopyStatus
 	Peers  []PeerStatus
-	// Sick lists the relays that this node has found sick.
-	Sick []health.Verdict
 	// FeedBytes is the memory that feeds take, out of FeedLimit. BaseBytes of it holds bases.
 	FeedBytes, FeedLimit, BaseBytes int64
 }
@@ -66,8 +62,6 @@ type PeerStatus struct {
 // Status describes the node.
 func (n *Node) Status(now time.Duration) Status {
 	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
-	found := n.checkups.findings.Load()
-	status.Sick = slices.Concat(found.verdicts, found.notices)
 	for c := range n.Copies {
 		held := c.Status(now)
 		status.Copies = append(status.Copies, held)

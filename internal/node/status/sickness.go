@@ -7,11 +7,14 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
-func (n Node) sicknesses() []*report.Sickness {
-	if n.Sicknesses == nil {
-		return nil
+func (n Node) sicknesses() (all []*report.Sickness) {
+	if n.Sicknesses != nil {
+		all = slices.Clone(n.Sicknesses())
 	}
-	return n.Sicknesses()
+	for _, verdict := range n.Replica.SickRelays() {
+		all = append(all, &report.Sickness{Node: verdict.Relay, Evidence: abridge(verdict.Evidence.String())})
+	}
+	return all
 }
 
 // warnOfSickNodes gives one warning for each node that some sender has found sick.
