@@ -107,6 +107,19 @@ func TestASlowLinkIsNoSickness(t *testing.T) {
 	c.expect(0)
 }
 
+func TestRelaysThatStruggleInTurnDoNotChangePlaces(t *testing.T) {
+	c := newCourt(t)
+	c.a.Reading, c.b.Reading = stalled, stalled
+	c.run(time.Second)
+	for range 50 {
+		c.a.Reading, c.b.Reading = stalled, full
+		c.run(3 * time.Second)
+		c.a.Reading, c.b.Reading = full, stalled
+		c.run(3 * time.Second)
+	}
+	c.expect(0)
+}
+
 func TestAnIdleSiblingIsProbed(t *testing.T) {
 	c := newCourt(t)
 	c.a.Reading = stalled
@@ -140,7 +153,7 @@ func TestWhenTheOtherRelayFallsSickTheFirstIsAcquitted(t *testing.T) {
 	c.run(8*time.Second, c.loaded(&c.a, c.unlessSick("a"), stalled))
 	c.expect(1, "a")
 	c.b.Reading = stalled
-	c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), full))
+	c.run(7*time.Second, c.loaded(&c.a, c.unlessSick("a"), full))
 	c.expect(2, "b")
 }
 

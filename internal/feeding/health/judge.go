@@ -61,6 +61,8 @@ type record struct {
 
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
+	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
+	lastAiling, lastSound time.Duration
 	// cut is for [Judge.Cuts], and cutFrom names the sibling.
 	cut     Symptom
 	cutFrom string
@@ -106,7 +108,7 @@ func (j *Judge) Step(now time.Duration, connections []Peer) {
 func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	first := j.firstBackoff()
 	return &record{
-		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation, lastSilent: now,
+		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation, lastSilent: now, lastAiling: now - first, lastSound: now,
 		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window), cut: NewSymptom(2 * j.patience),
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
@@ -146,6 +148,12 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	default:
 		r.failing.Observe(now, Absent)
 	}
+	if r.failing.Level() > 0.25 || r.accused.Level() > 0.25 {
+		r.lastAiling = now
+	}
+	if !r.failing.Lasts() {
+		r.lastSound = now
+	}
 	if connection != nil && connection.carrying() {
 		r.carrying.Observe(now, Present)
 	} else {
@@ -167,13 +175,15 @@ func (j *Judge) siblings(r *record) (siblings []*record) {
 func (j *Judge) step(now time.Duration, r *record) {
 	evidence, found := j.accusation(now, r)
 	severity := severityOf(found)
-	if found && evidence.Cause != CutFromRegion {
+	if found && j.shaky(now, j.relays[evidence.Witness]) {
+		severity *= float64(window) / float64(3*j.patience)
+	} else if found && evidence.Cause != CutFromRegion {
 		// Siblings that share a trouble may not notice it at the same moment.
 		severity *= float64(window) / float64(j.patience)
 	}
 	r.accused.Observe(now, severity)
 	if !found || !r.accused.Lasts() {
-		evidence, found = j.shortfall(r)
+		evidence, found = j.shortfall(now, r)
 	}
 	j.compareWithIdleSiblings(now, r)
 	j.observeCut(now, r)
@@ -268,6 +278,12 @@ func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 	return Evidence{}, false
 }
 
+// shaky reports whether a witness has lately had symptoms of its own. Then the evidence must last three times as long.
+// When both relays struggle, as on overloaded machines, each is the better one now and then, and a move only adds to the load.
+func (j *Judge) shaky(now time.Duration, witness *record) bool {
+	return now-witness.lastAiling < j.firstBackoff()
+}
+
 // settled reports whether two relays' complaints about each other can be believed. After
 // one has been dead, or cut off from everything, those take a while to be withdrawn.
 func (j *Judge) settled(now time.Duration, a, b *record) bool {
@@ -281,11 +297,14 @@ func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
 }
 
 // shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
-func (j *Judge) shortfall(r *record) (Evidence, bool) {
+func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent {
 		return Evidence{}, false
 	}
 	for _, witness := range j.siblings(r) {
+		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.patience {
+			continue
+		}
 		own, other := r.connection.Reading, witness.connection.Reading
 		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && linkIsSound(own, other) {
 			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
