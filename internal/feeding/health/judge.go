@@ -41,6 +41,8 @@ type Judge struct {
 	target, patience time.Duration
 	log              *slog.Logger
 	relays           map[string]*record
+	// Nobody is found sick before excusedUntil.
+	excusedUntil time.Duration
 }
 
 // record is what a judge knows of one relay. It outlives the relay's connections.
@@ -84,6 +86,9 @@ func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.patien
 
 // probeLength leaves time for a meter to settle, and for its reading to last.
 func (j *Judge) probeLength() time.Duration { return 3*window + j.patience }
+
+// Excuse has nobody found sick until some time, because connections are known to be disturbed.
+func (j *Judge) Excuse(until time.Duration) { j.excusedUntil = until }
 
 // Step takes the node's connections to the relays of other sites, and moves each relay to its next state. Call it several times a second.
 func (j *Judge) Step(now time.Duration, connections []Peer) {
@@ -190,7 +195,7 @@ func (j *Judge) step(now time.Duration, r *record) {
 
 	switch r.state {
 	case Healthy, OnTrial:
-		if found {
+		if found && now >= j.excusedUntil {
 			j.condemn(now, r, evidence)
 		} else if r.state == OnTrial && now >= r.until {
 			j.move(r, Healthy)

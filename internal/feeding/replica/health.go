@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/health"
 )
 
@@ -23,8 +24,8 @@ type checkups struct {
 	// relays is the names that policies have passed to WatchRelays since the last checkup.
 	relays map[string]bool
 
-	paused   atomic.Bool
-	findings atomic.Pointer[findings]
+	paused, budgetLowered atomic.Bool
+	findings              atomic.Pointer[findings]
 }
 
 // findings is the outcome of a checkup. It is not changed once shared.
@@ -55,6 +56,10 @@ func (n *Node) WatchRelays(names []string) {
 
 // SetPaused says whether the node's process keeps being stopped, which only its driver can tell.
 func (n *Node) SetPaused(paused bool) { n.checkups.paused.Store(paused) }
+
+// NoteLoweredBudget says that a budget has just been lowered. Until the bytes that were in flight
+// fit the new one, some connections stand still while others do not, through nobody's fault.
+func (n *Node) NoteLoweredBudget() { n.checkups.budgetLowered.Store(true) }
 
 // Suspicion says how far a relay of this region should be passed over: 2 if the given sender, which may
 // be nil, has found it sick; 1 if another sender has; and otherwise 0. So a relay that is sick towards
@@ -132,6 +137,9 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	clear(h.relays)
 
 	all := n.readConnections(now, peers)
+	if h.budgetLowered.Swap(false) {
+		h.judge.Excuse(now + budget.Window + 2*health.Patience(n.options.Target))
+	}
 	h.judge.Step(now, all.remoteRelays)
 	h.neighbourhood.Observe(now, relays, all.localRelays)
 

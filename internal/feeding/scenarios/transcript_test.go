@@ -184,6 +184,9 @@ func (c *cluster) printStatus(n *node) {
 		age = fmt.Sprintf("at most %v old", status.Age.Truncate(time.Second)+time.Second)
 	}
 	c.printf("%s: %s, frontier %d %s", n.Name, role, status.Frontier, age)
+	for _, verdict := range n.copy().Node.SickRelays() {
+		c.printf("  finds %s %v: %v", verdict.Relay, verdict.State, verdict.Evidence)
+	}
 	var rows []string
 	for _, id := range c.ids {
 		if r := held.rows[id]; !r.Deleted() {

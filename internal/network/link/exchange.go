@@ -114,8 +114,13 @@ func (x *Exchange) SetPeers(remotes []Remote) {
 
 // SetBudgets sets the bits a second of each whole link out of this site, by the
 // site at its far end, and of all of them together. An egress of zero is no limit.
-func (x *Exchange) SetBudgets(links map[string]float64, egress float64) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetBudgets(now, links, egress) })
+// It reports whether that lowers a link's budget.
+func (x *Exchange) SetBudgets(links map[string]float64, egress float64) (lowered bool) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) {
+		lowered = slices.ContainsFunc(gate.Usage(now), func(link Usage) bool { return links[link.Site] < link.Budget })
+		gate.SetBudgets(now, links, egress)
+	})
+	return lowered
 }
 
 // SetShare sets or renews this node's part of the budgets.

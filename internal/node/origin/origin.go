@@ -243,7 +243,10 @@ func (o *origin) tick(ctx context.Context) error {
 
 // apply puts in force the parts of a configuration that may change.
 func (o *origin) apply(cluster *config.Config) {
-	o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	lowered := o.exchange.SetBudgets(cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	if lowered {
+		o.replica.NoteLoweredBudget()
+	}
 	o.replica.Senders.Set(cluster.Senders())
 	o.replica.SetWeights(cluster.Weights())
 	o.steering.fixedSteps.add(cluster.Tables)

@@ -176,7 +176,10 @@ func (r *relay) holdShare(ctx context.Context) {
 // apply puts in force the parts of a configuration that may change.
 func (r *relay) apply(cluster *config.Config) {
 	r.node.Exchange.SetPeers(r.peers(cluster))
-	r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
+	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
+	if lowered {
+		r.node.Replica.NoteLoweredBudget()
+	}
 	r.plan.Store(route.NewPlan(cluster.Topology()))
 	r.importer.Senders.Set(cluster.Senders())
 	r.node.Replica.SetWeights(cluster.Weights())
