@@ -10,8 +10,9 @@ import (
 
 // holding is the shares that a relay last told its gate of, and their end on its own clock.
 type holding struct {
-	shares float64
-	until  time.Duration
+	shares  float64
+	senders int
+	until   time.Duration
 }
 
 // witness is the lease of group 0, as package group keeps it: never two holders at once.
@@ -41,7 +42,12 @@ func (w *world) stepLoans() {
 	for _, n := range w.nodes {
 		if n.Role == replica.Relay && n.running() {
 			n.holding.shares, n.holding.until = n.importer.Loans.Shares(w.clock(n))
+			n.holding.senders = max(n.importer.Senders.Count(), 1)
 		}
+	}
+	if w.membership != nil {
+		w.checkLoans()
+		return
 	}
 	for _, region := range w.regions {
 		if spent := w.spendable(region+"-relay-0") + w.spendable(region+"-relay-1"); spent > 1.001 {

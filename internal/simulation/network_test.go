@@ -66,7 +66,7 @@ type frame struct {
 func (w *world) dials(a, b *node) bool {
 	switch a.Role {
 	case replica.Host:
-		return b.Role == replica.Relay && a.Site == b.Site
+		return b.Role == replica.Relay && a.Site == b.Site && w.hostDials(a, b)
 	case replica.Relay:
 		return b.Role == replica.Origin || b.Role == replica.Relay && a.Name < b.Name && (a.Site == b.Site || w.mesh)
 	}

@@ -68,10 +68,10 @@ func (w *world) start(n *node) {
 	}
 	switch n.Role {
 	case replica.Origin:
-		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders(), Admit: w.admits})
+		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders(), MeshRegions: w.meshRegions(), Admit: w.admits})
 		n.replica = n.exporter.Node
 	case replica.Relay:
-		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Lenders: w.lenders()})
+		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Lenders: w.lenders(), MeshRegions: w.meshRegions()})
 		n.serving = n.importer.Node
 		n.replica = n.serving.Node
 	case replica.Host:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	terms "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -25,13 +26,14 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, a drop, an override, or a note for one partition.
+// entry is a publish, a drop, an override, a catalog, or a note for one partition.
 type entry struct {
 	version  row.Version
 	terms    terms.History
 	writes   [partitions][]exporter.Write
 	drop     row.Table
 	override bool
+	catalog  *catalog.Catalog
 	note     []byte
 	noteFor  partition.ID
 }
@@ -107,6 +109,10 @@ func (w *world) follow(n *node) {
 func (w *world) applyLog(n *node, end int) {
 	for ; n.applied < min(end, len(w.log)); n.applied++ {
 		e := &w.log[n.applied]
+		if e.catalog != nil {
+			n.replica.Learn(e.catalog)
+			continue
+		}
 		if e.note != nil {
 			n.exporter.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
 			continue

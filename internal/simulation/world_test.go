@@ -43,6 +43,8 @@ type world struct {
 	origin
 	record
 	witness witness
+	// membership is nil in a world whose relays never change, which has no catalog.
+	membership *membership
 	// undo holds the ends of faults.
 	undo []event
 }
@@ -111,6 +113,7 @@ func (w *world) run(length time.Duration, eachStep ...func()) {
 			do()
 		}
 		w.stepOrigin()
+		w.stepMembership()
 		for _, n := range w.nodes {
 			if n.running() {
 				n.replica.Tick(w.clock(n))

@@ -188,6 +188,55 @@ func (Precision) EnumDescriptor() ([]byte, []int) {
 	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
+type Transition int32
+
+const (
+	Transition_TRANSITION_UNSPECIFIED Transition = 0
+	Transition_TRANSITION_JOINING     Transition = 1
+	Transition_TRANSITION_LEAVING     Transition = 2
+)
+
+// Enum value maps for Transition.
+var (
+	Transition_name = map[int32]string{
+		0: "TRANSITION_UNSPECIFIED",
+		1: "TRANSITION_JOINING",
+		2: "TRANSITION_LEAVING",
+	}
+	Transition_value = map[string]int32{
+		"TRANSITION_UNSPECIFIED": 0,
+		"TRANSITION_JOINING":     1,
+		"TRANSITION_LEAVING":     2,
+	}
+)
+
+func (x Transition) Enum() *Transition {
+	p := new(Transition)
+	*p = x
+	return p
+}
+
+func (x Transition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Transition) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_directory_proto_enumTypes[3].Descriptor()
+}
+
+func (Transition) Type() protoreflect.EnumType {
+	return &file_freshet_v1_directory_proto_enumTypes[3]
+}
+
+func (x Transition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Transition.Descriptor instead.
+func (Transition) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Spares a relay from listing its hosts, of which there may be thousands.
@@ -277,7 +326,8 @@ type DescribeResponse struct {
 	Bound   *durationpb.Duration `protobuf:"bytes,9,opt,name=bound,proto3" json:"bound,omitempty"`
 	Tables  []*Table             `protobuf:"bytes,10,rep,name=tables,proto3" json:"tables,omitempty"`
 	Origins []*Node              `protobuf:"bytes,11,rep,name=origins,proto3" json:"origins,omitempty"`
-	// The relays of the node's region, in the order of the configuration.
+	// The relays of the node's region, in the order of the configuration, and then
+	// those that are joining or leaving. One that was removed may be stopped once it is not listed.
 	// Empty on an origin node.
 	Relays []*Node `protobuf:"bytes,12,rep,name=relays,proto3" json:"relays,omitempty"`
 	// On a relay, the region's hosts, and its relays that serve. It has those of other
@@ -578,7 +628,9 @@ type Node struct {
 	ShardIndex uint32 `protobuf:"varint,75,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	ShardCount uint32 `protobuf:"varint,76,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Whether the relay answers lookups. If so, it is also listed among the hosts.
-	Serves        bool `protobuf:"varint,77,opt,name=serves,proto3" json:"serves,omitempty"`
+	Serves bool `protobuf:"varint,77,opt,name=serves,proto3" json:"serves,omitempty"`
+	// Set while a relay is being added or removed. It holds rows then, but imports none.
+	Transition    Transition `protobuf:"varint,78,opt,name=transition,proto3,enum=freshet.v1.Transition" json:"transition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +698,13 @@ func (x *Node) GetServes() bool {
 		return x.Serves
 	}
 	return false
+}
+
+func (x *Node) GetTransition() Transition {
+	if x != nil {
+		return x.Transition
+	}
+	return Transition_TRANSITION_UNSPECIFIED
 }
 
 type Host struct {
@@ -777,7 +836,7 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x04Grid\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +
-	"finerShare\"\x8e\x01\n" +
+	"finerShare\"\xc6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -785,7 +844,10 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"shardIndex\x12\x1f\n" +
 	"\vshard_count\x18L \x01(\rR\n" +
 	"shardCount\x12\x16\n" +
-	"\x06serves\x18M \x01(\bR\x06serves\"\xa4\x01\n" +
+	"\x06serves\x18M \x01(\bR\x06serves\x126\n" +
+	"\n" +
+	"transition\x18N \x01(\x0e2\x16.freshet.v1.TransitionR\n" +
+	"transition\"\xa4\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -811,7 +873,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x15PRECISION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPRECISION_EXACT\x10\x01\x12\x13\n" +
 	"\x0fPRECISION_FIXED\x10\x02\x12\x12\n" +
-	"\x0ePRECISION_AUTO\x10\x032Y\n" +
+	"\x0ePRECISION_AUTO\x10\x03*X\n" +
+	"\n" +
+	"Transition\x12\x1a\n" +
+	"\x16TRANSITION_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12TRANSITION_JOINING\x10\x01\x12\x16\n" +
+	"\x12TRANSITION_LEAVING\x10\x022Y\n" +
 	"\x10DirectoryService\x12E\n" +
 	"\bDescribe\x12\x1b.freshet.v1.DescribeRequest\x1a\x1c.freshet.v1.DescribeResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -827,38 +894,40 @@ func file_freshet_v1_directory_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_directory_proto_rawDescData
 }
 
-var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_freshet_v1_directory_proto_goTypes = []any{
 	(Role)(0),                   // 0: freshet.v1.Role
 	(Format)(0),                 // 1: freshet.v1.Format
 	(Precision)(0),              // 2: freshet.v1.Precision
-	(*DescribeRequest)(nil),     // 3: freshet.v1.DescribeRequest
-	(*DescribeResponse)(nil),    // 4: freshet.v1.DescribeResponse
-	(*Table)(nil),               // 5: freshet.v1.Table
-	(*Grid)(nil),                // 6: freshet.v1.Grid
-	(*Node)(nil),                // 7: freshet.v1.Node
-	(*Host)(nil),                // 8: freshet.v1.Host
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(Transition)(0),             // 3: freshet.v1.Transition
+	(*DescribeRequest)(nil),     // 4: freshet.v1.DescribeRequest
+	(*DescribeResponse)(nil),    // 5: freshet.v1.DescribeResponse
+	(*Table)(nil),               // 6: freshet.v1.Table
+	(*Grid)(nil),                // 7: freshet.v1.Grid
+	(*Node)(nil),                // 8: freshet.v1.Node
+	(*Host)(nil),                // 9: freshet.v1.Host
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 }
 var file_freshet_v1_directory_proto_depIdxs = []int32{
 	0,  // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
-	9,  // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
-	9,  // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
-	5,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
-	7,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
-	7,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
-	8,  // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
+	10, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
+	10, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
+	6,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
+	8,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
+	8,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
+	9,  // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
 	1,  // 7: freshet.v1.Table.format:type_name -> freshet.v1.Format
 	2,  // 8: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
-	6,  // 9: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
-	3,  // 10: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
-	4,  // 11: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 9: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
+	3,  // 10: freshet.v1.Node.transition:type_name -> freshet.v1.Transition
+	4,  // 11: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
+	5,  // 12: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_directory_proto_init() }
@@ -871,7 +940,7 @@ func file_freshet_v1_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_directory_proto_rawDesc), len(file_freshet_v1_directory_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,

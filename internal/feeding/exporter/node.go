@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/share"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -25,6 +26,8 @@ type Options struct {
 	Admit func(now time.Duration, s Subscription) bool
 	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
 	Lenders map[string]string
+	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
+	MeshRegions []string
 }
 
 // Node is an origin node's copies and peers.
@@ -43,8 +46,14 @@ func New(options Options) *Node {
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
 		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks()},
 		NoteDeliveries: true,
+		CatalogChanged: n.followCatalog,
 	})
 	return n
+}
+
+func (n *Node) followCatalog(recorded *catalog.Catalog) {
+	lenders, _ := share.Recorded(recorded, n.options.MeshRegions)
+	n.Witness.SetLenders(lenders)
 }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.

@@ -17,8 +17,6 @@ import (
 type relayCopy struct {
 	*serving.Copy
 	node *Node
-	// relays names the region's relays of this partition, the preferred one first.
-	relays []string
 	// awaited is the time that some host needs the frontier to pass, or zero.
 	awaited time.Duration
 
@@ -29,7 +27,7 @@ type relayCopy struct {
 
 func newRelayCopy(now time.Duration, node *Node, base *replica.Copy) *relayCopy {
 	return &relayCopy{
-		Copy: serving.NewCopy(now, base), node: node, relays: node.options.Relays(base.ID),
+		Copy: serving.NewCopy(now, base, node.options.Relays(base.ID)), node: node,
 		sources: sources{choice: failover.NewImporter(now, base.Options.Target)},
 		reads:   reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID))},
 	}
@@ -37,7 +35,8 @@ func newRelayCopy(now time.Duration, node *Node, base *replica.Copy) *relayCopy 
 
 func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica.Offer) {
 	c.Verify(now)
-	c.Node.WatchRelays(c.relays)
+	c.LeaveFormerHolders()
+	c.Node.WatchRelays(c.Holders().All)
 	c.subscribeToSiblings(now, peers)
 	c.tickRefill(now)
 	c.chooseImport(now, peers)

@@ -3,6 +3,7 @@
 // Its copies are those of package serving, so a relay can answer lookups like any host. What it adds:
 //
 //   - source.go decides which of a partition's relays imports it, and from which node of which site;
+//   - membership.go keeps it from importing while it joins or leaves;
 //   - diversion.go goes round a slow link;
 //   - refill.go takes lost rows back from a host, if the sender vouches for them;
 //   - reads.go passes the region's lookups on to the sender.
@@ -21,7 +22,7 @@ import (
 // Options is fixed for the life of a relay.
 type Options struct {
 	replica.Options
-	// Relays names the region's relays of a partition, the preferred one first.
+	// Relays names the region's relays of a partition, the preferred one first, until the catalog does.
 	Relays func(partition.ID) []string
 	// Route picks the site to import a partition from; see route.Plan.Choose.
 	Route func(partition.ID, route.View) route.Choice
@@ -31,6 +32,8 @@ type Options struct {
 	Secret [32]byte
 	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
 	Lenders map[string]string
+	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
+	MeshRegions []string
 }
 
 // Node is a relay's copies and peers.
@@ -54,10 +57,11 @@ func New(options Options) *Node {
 		flaps:   flaps{target: options.Target, byNode: map[string]breaks{}},
 	}
 	n.Node = serving.NewNode(options.Options, replica.Hooks{
-		NewPolicy: func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
-		Direction: direction,
-		Peers:     []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}},
-		AfterTick: n.afterTick,
+		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
+		Direction:      direction,
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}},
+		AfterTick:      n.afterTick,
+		CatalogChanged: n.followCatalog,
 	})
 	return n
 }

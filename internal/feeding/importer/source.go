@@ -42,15 +42,13 @@ type sources struct {
 	offeredAgeAt time.Duration
 }
 
-func (c *relayCopy) preferred() bool { return len(c.relays) > 0 && c.relays[0] == c.Options.Self.Name }
-
-func (c *relayCopy) isOurRelay(peer *replica.Peer) bool {
-	return peer.Local() && peer.Remote.Role == replica.Relay && slices.Contains(c.relays, peer.Remote.Name)
+func (c *relayCopy) preferred() bool {
+	return slices.Index(c.Holders().Importers, c.Options.Self.Name) == 0
 }
 
 func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer) {
 	for _, peer := range peers {
-		if !c.isOurRelay(peer) {
+		if !c.IsHolder(peer) {
 			continue
 		}
 		if !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
@@ -114,13 +112,13 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 	current := c.RemoteInbound()
 	heardFromRegion := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.Restored })
 	view := failover.View{
-		Self: c.Options.Self.Name, Routed: site != "", Offered: source != nil,
+		Self: c.Options.Self.Name, Routed: site != "" && c.mayImport(), Offered: source != nil,
 		Accepted: current != nil && current.Receiver.State() != feed.Opening,
 		Restored: c.Restored(), Starting: !c.Restored() && !heardFromRegion && now-c.Started() < gather,
 	}
-	for _, name := range c.relays {
+	for _, name := range c.Holders().Importers {
 		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
-		isIt := func(peer *replica.Peer) bool { return peer.Remote.Name == name && c.isOurRelay(peer) }
+		isIt := func(peer *replica.Peer) bool { return peer.Remote.Name == name && c.IsHolder(peer) }
 		if name == view.Self {
 			relay.HearsOrigin = c.hears
 		} else if i := slices.IndexFunc(peers, isIt); i >= 0 {

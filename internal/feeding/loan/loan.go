@@ -59,6 +59,13 @@ func (v *Vote) ForBorrower(asked time.Duration) bool {
 	return asked >= v.wanted+bond && v.back(borrower, asked)
 }
 
+// ChangeBorrower says that the share has another borrower from now on. That one must wait until the backing of the last has lapsed.
+func (v *Vote) ChangeBorrower() {
+	if v.backed == borrower {
+		v.backed = unknown
+	}
+}
+
 func (v *Vote) back(asker party, asked time.Duration) bool {
 	if v.backed != asker && asked < v.until {
 		return false

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -21,10 +23,20 @@ type knownCatalog struct {
 	// learning is held through a change, and is taken before any other lock.
 	learning sync.Mutex
 	current  atomic.Pointer[catalog.Catalog]
+	// holders is worked out from it, by partition. It is nil if the catalog has no relays for the node's site.
+	holders atomic.Pointer[[]placement.Holders]
 }
 
 // Catalog returns what the node knows the origin to have recorded, or nil if it knows nothing yet.
 func (n *Node) Catalog() *catalog.Catalog { return n.catalog.current.Load() }
+
+// Holders returns the relays of a partition in the node's region, if its catalog has them.
+func (n *Node) Holders(p partition.ID) (holders placement.Holders, known bool) {
+	if all := n.catalog.holders.Load(); all != nil {
+		return (*all)[p], true
+	}
+	return holders, false
+}
 
 // Bound returns the staleness bound in force, or zero for none.
 func (n *Node) Bound() time.Duration {
@@ -43,8 +55,15 @@ func (n *Node) Learn(news *catalog.Catalog) {
 	if merged == known {
 		return
 	}
+	if membership, recorded := merged.Membership(n.options.Self.Site); recorded {
+		shape := partition.Shape{Partitions: n.options.Partitions, Groups: max(n.options.Groups, 1)}
+		n.catalog.holders.Store(new(membership.Holders(shape)))
+	}
 	n.catalog.current.Store(merged)
-	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound)
+	if n.hooks.CatalogChanged != nil {
+		n.hooks.CatalogChanged(merged)
+	}
+	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound, "revision", merged.Revision)
 	n.prepareTables()
 	for _, peer := range n.Peers() {
 		peer.Wake()

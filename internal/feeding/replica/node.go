@@ -18,6 +18,8 @@ import (
 type Options struct {
 	Self       Identity
 	Partitions int
+	// Groups is the number of the origin's Raft groups. Zero stands for one.
+	Groups int
 	// A change should arrive within Target, and must within Bound. A Bound of zero is none.
 	// The catalog's bound prevails, once it is known.
 	Target, Bound time.Duration

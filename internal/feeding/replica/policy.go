@@ -6,6 +6,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 )
 
@@ -47,6 +48,8 @@ type Hooks struct {
 	Peers []PeerHooks
 	// AfterTick, if set, runs once every copy has had its tick. No lock is held.
 	AfterTick func(now time.Duration)
+	// CatalogChanged, if set, runs before the node takes in any row that came with or after the news. No copy's lock is held.
+	CatalogChanged func(recorded *catalog.Catalog)
 
 	// TickEvery, if set, lets the node tick less often than usual.
 	TickEvery time.Duration

@@ -29,7 +29,7 @@ const (
 // HostOptions is fixed for the life of a plain host.
 type HostOptions struct {
 	replica.Options
-	// Relays names the region's relays of a partition, the preferred one first.
+	// Relays names the region's relays of a partition, until the catalog does.
 	Relays func(partition.ID) []string
 }
 
@@ -38,7 +38,7 @@ func NewHost(options HostOptions) *Node {
 	var n *Node
 	n = NewNode(options.Options, replica.Hooks{
 		NewPolicy: func(now time.Duration, base *replica.Copy) replica.Policy {
-			return &hostCopy{Copy: NewCopy(now, base), relays: options.Relays(base.ID)}
+			return &hostCopy{Copy: NewCopy(now, base, options.Relays(base.ID))}
 		},
 		Direction: func(remote replica.Identity) replica.Direction {
 			if remote.Role == replica.Host {
@@ -60,8 +60,6 @@ func NewHost(options HostOptions) *Node {
 // hostCopy is a plain host's replica.Policy.
 type hostCopy struct {
 	*Copy
-	// relays names the region's relays of this partition.
-	relays []string
 	// caughtUpWith names the restored relays that the copy has caught up with since it started.
 	caughtUpWith []string
 	// blocked is whether the copy has all that its connected relays can give.
@@ -70,13 +68,10 @@ type hostCopy struct {
 
 func (c *hostCopy) Tick(now time.Duration, peers []*replica.Peer, _ *replica.Offer) {
 	c.Verify(now)
-	c.Node.WatchRelays(c.relays)
+	c.LeaveFormerHolders()
+	c.Node.WatchRelays(c.Holders().All)
 	c.followImporter(now, peers)
 	c.hurryIfBlocked(now)
-}
-
-func (c *hostCopy) isOurRelay(peer *replica.Peer) bool {
-	return peer.Local() && peer.Remote.Role == replica.Relay && slices.Contains(c.relays, peer.Remote.Name)
 }
 
 // followImporter keeps sessions with the relays that failover.Follow picks: as a rule, only the one that imports.
@@ -84,7 +79,7 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 	var relays []*replica.Peer
 	var sources []failover.Source
 	for _, peer := range peers {
-		if c.isOurRelay(peer) {
+		if c.IsHolder(peer) {
 			relays = append(relays, peer)
 			sources = append(sources, failover.Source{
 				Imports: peer.Offered().Imports(c.ID), Session: c.SessionFrom(peer), Failing: peer.Stuck(),
@@ -99,22 +94,6 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 			c.Unsubscribe(in)
 		}
 	}
-}
-
-// HandleProgress has a host's faster way to be restored. Whatever it served came from one of its
-// relays, so it is enough to catch up with each of them. That relay must be restored itself: one that has
-// just come back with an old disk may lack rows that it once fed to this host.
-//
-// A relay has no such way, since it may have fed rows that only the origin still has.
-func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
-	relay := in.Peer.Remote.Name
-	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
-		c.caughtUpWith = append(c.caughtUpWith, relay)
-		if len(c.caughtUpWith) == len(c.relays) {
-			c.BecomeRestored()
-		}
-	}
-	c.Observe(now)
 }
 
 func (c *hostCopy) HandleDamage(now time.Duration) {

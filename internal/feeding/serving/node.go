@@ -16,7 +16,8 @@
 // The copy is restored as soon as either of these holds:
 //
 //  1. It has caught up with every one of its relays, while that relay was itself restored.
-//     Whatever the host served came from one of them. This takes moments; see hostCopy.HandleProgress.
+//     Whatever the host served came from one of them. This takes moments; see restore.go,
+//     which also allows for relays that have been added or removed.
 //  2. Its frontier is proved to cover all that was published before the start. This needs only
 //     one relay, but also the origin; see [Copy.Observe]. A host that is left waiting for it asks for the
 //     missing rows ahead of their deadlines; see hostCopy.hurryIfBlocked.
@@ -74,14 +75,17 @@ type Copy struct {
 	*replica.Copy
 	readiness
 	sampling
+	// firstRelays stands in for the catalog; see Holders.
+	firstRelays []string
 }
 
-// NewCopy returns a copy that is Restoring.
-func NewCopy(now time.Duration, base *replica.Copy) *Copy {
+// NewCopy returns a copy that is Restoring. relays names its relays until the catalog does.
+func NewCopy(now time.Duration, base *replica.Copy, relays []string) *Copy {
 	return &Copy{
-		Copy:      base,
-		readiness: readiness{recovery: restoring, started: now},
-		sampling:  sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
+		Copy:        base,
+		firstRelays: relays,
+		readiness:   readiness{recovery: restoring, started: now},
+		sampling:    sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
 	}
 }
 

@@ -45,13 +45,13 @@ func (v *voter) mayAnswer(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) 
 
 // Witness is an origin node's part in the loans. It is safe for concurrent use.
 type Witness struct {
-	lenders map[string]string
 	mu      sync.Mutex
+	lenders Lenders
 	voter   voter
 }
 
-// NewWitness returns a witness that does not vote yet. lenders names, for each relay, the one whose share it may borrow.
-func NewWitness(lenders map[string]string) *Witness { return &Witness{lenders: lenders} }
+// NewWitness returns a witness that does not vote yet.
+func NewWitness(lenders Lenders) *Witness { return &Witness{lenders: lenders} }
 
 // Hooks joins the witness to a node's connections.
 func (w *Witness) Hooks() replica.PeerHooks { return replica.PeerHooks{WriteHeader: w.writeHeader} }
@@ -63,6 +63,18 @@ func (w *Witness) VoteUntil(now, until time.Duration) {
 	w.voter.voteUntil(now, until)
 }
 
+// SetLenders follows a change of relays.
+func (w *Witness) SetLenders(lenders Lenders) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for owner, vote := range w.voter.votes {
+		if borrowerOf(w.lenders, owner) != borrowerOf(lenders, owner) {
+			vote.ChangeBorrower()
+		}
+	}
+	w.lenders = lenders
+}
+
 func (w *Witness) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -71,27 +83,50 @@ func (w *Witness) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Fra
 		return
 	}
 	own := w.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived)
-	borrowed := w.voter.voteOn(lender).ForBorrower(turn.PingArrived)
+	borrowed := lender != "" && w.voter.voteOn(lender).ForBorrower(turn.PingArrived)
 	if own || borrowed {
 		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Borrowed: borrowed}
+	}
+	if borrowed {
+		frame.Backing.Lender = lender
 	}
 }
 
 // Loans is a relay's part: it holds leases on its own share and on the one that it
 // may borrow, and is a voter on the second. It is safe for concurrent use.
 type Loans struct {
-	self    string
-	lenders map[string]string
+	self string
 
-	mu    sync.Mutex
-	voter voter
+	mu sync.Mutex
+	// coming is what lenders will be once the change of relays that is under way is over.
+	lenders, coming Lenders
+	voter           voter
 	// The relay is backed until these times for its own share, and for the one that it may borrow.
 	ownUntil, borrowedUntil time.Duration
 }
 
 // NewLoans returns the loans of the named relay. lenders is as for NewWitness.
-func NewLoans(self string, lenders map[string]string) *Loans {
-	return &Loans{self: self, lenders: lenders}
+func NewLoans(self string, lenders Lenders) *Loans {
+	return &Loans{self: self, lenders: lenders, coming: lenders}
+}
+
+// SetLenders follows a change of relays; see [Recorded].
+func (l *Loans) SetLenders(present, coming Lenders) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if present[l.self] != l.lenders[l.self] {
+		l.borrowedUntil = 0
+		l.voter.until = 0 // it becomes a voter on another share, and must wait out what the last one promised
+	}
+	l.lenders, l.coming = present, coming
+}
+
+// staysBorrower reports whether one relay may borrow another's share, and still will after the present change.
+//
+// Only such a relay backs the owner. Otherwise the two could miss the end of the change
+// together, and the owner would go on spending while the witness lent its share to the new borrower.
+func (l *Loans) staysBorrower(borrower, owner string) bool {
+	return l.lenders[borrower] == owner && l.coming[borrower] == owner
 }
 
 // Hooks joins the loans to a node's connections.
@@ -127,7 +162,7 @@ func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame
 	if !lends || l.lenders[l.self] != peer.Remote.Name || !l.voter.mayAnswer(peer, turn, frame) {
 		return
 	}
-	if l.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived) {
+	if l.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived) && l.staysBorrower(l.self, peer.Remote.Name) {
 		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: true}
 	}
 }
@@ -140,12 +175,13 @@ func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Fram
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	fromWitness := peer.Remote.Role == replica.Origin
-	fromBorrower := peer.Remote.Role == replica.Relay && l.lenders[peer.Remote.Name] == l.self // a host may go by any name
+	fromBorrower := peer.Remote.Role == replica.Relay && l.staysBorrower(peer.Remote.Name, l.self) // a host may go by any name
 	until := peer.SentAt(backing.Ping) + loan.Term
 	if backing.Own && (fromWitness || fromBorrower) {
 		l.ownUntil = max(l.ownUntil, until)
 	}
-	if backing.Borrowed && fromWitness {
+	sameLender := backing.Lender == l.lenders[l.self] || backing.Lender == "" // an earlier release names none
+	if backing.Borrowed && fromWitness && sameLender {
 		l.borrowedUntil = max(l.borrowedUntil, until)
 	}
 }

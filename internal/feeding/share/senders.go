@@ -56,7 +56,7 @@ func (s *Senders) Hooks() replica.PeerHooks {
 	}
 }
 
-// Set names the origin nodes or relays of each site, as this node's file lists them.
+// Set names the origin nodes or relays of each site, as this node's file and catalog list them.
 func (s *Senders) Set(bySite map[string][]string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -342,9 +342,11 @@ func (x *Complaint) GetNoHosts() bool {
 type Backing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ping that it answers.
-	Ping          uint64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
-	Own           bool   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
-	Borrowed      bool   `protobuf:"varint,3,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
+	Ping     uint64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
+	Own      bool   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
+	Borrowed bool   `protobuf:"varint,3,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
+	// Whose share is borrowed. While relays change, the witness and the borrower may differ on that.
+	Lender        string `protobuf:"bytes,75,opt,name=lender,proto3" json:"lender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Backing) GetBorrowed() bool {
 		return x.Borrowed
 	}
 	return false
+}
+
+func (x *Backing) GetLender() string {
+	if x != nil {
+		return x.Lender
+	}
+	return ""
 }
 
 // Offer says what a node can do with each partition.
@@ -2813,11 +2822,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x1d\n" +
 	"\n" +
 	"most_hosts\x18\x05 \x01(\bR\tmostHosts\x12\x19\n" +
-	"\bno_hosts\x18\x06 \x01(\bR\anoHosts\"K\n" +
+	"\bno_hosts\x18\x06 \x01(\bR\anoHosts\"c\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +
-	"\bborrowed\x18\x03 \x01(\bR\bborrowed\"[\n" +
+	"\bborrowed\x18\x03 \x01(\bR\bborrowed\x12\x16\n" +
+	"\x06lender\x18K \x01(\tR\x06lender\"[\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +

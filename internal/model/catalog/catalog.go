@@ -9,9 +9,11 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -41,10 +43,43 @@ type Settings struct {
 	Bound time.Duration
 	// Relays lists each region's relays. Their shards and their order decide which of them hold a partition.
 	Relays map[string]placement.List
+	// Changes has the rest of each region's placement.Membership, if its relays have ever changed.
+	Changes map[string]placement.Change `json:",omitempty"`
+	// LongestBound is the longest of the bounds that were in force before this one. A
+	// node that is cut off may still go by it. Where there was no limit, it is [Forever].
+	LongestBound time.Duration `json:",omitzero"`
 }
 
 func (s Settings) equal(other Settings) bool {
-	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal)
+	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal) &&
+		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal)
+}
+
+// Forever stands for a bound that is switched off, where bounds are compared.
+const Forever = time.Duration(math.MaxInt64)
+
+// AnyBound returns the longest bound that some node may be going by.
+func (c *Catalog) AnyBound() time.Duration { return max(cmp.Or(c.Bound, Forever), c.LongestBound) }
+
+// Membership returns what is recorded of a region's relays.
+func (c *Catalog) Membership(region string) (membership placement.Membership, recorded bool) {
+	if c == nil || len(c.Relays[region]) == 0 {
+		return membership, false
+	}
+	return placement.Membership{Relays: c.Relays[region], Change: c.Changes[region]}, true
+}
+
+// Changing reports whether some region's relays are being changed.
+func (c *Catalog) Changing() bool {
+	if c == nil {
+		return false
+	}
+	for _, change := range c.Changes {
+		if change.Stage != placement.Settled {
+			return true
+		}
+	}
+	return false
 }
 
 // Table returns the table that is recorded under a name.
@@ -113,6 +148,14 @@ func Decode(encoded []byte) (*Catalog, error) {
 	for name, table := range c.Tables {
 		if !table.Valid() || !table.Named(name) {
 			return nil, fmt.Errorf("malformed catalog: %v cannot be table %q", table, name)
+		}
+	}
+	for region := range c.Relays {
+		membership, _ := c.Membership(region)
+		for _, relay := range slices.Concat(membership.Relays, membership.Other) {
+			if shard := relay.Shard; shard.Index < 0 || shard.Index >= max(shard.Count, 1) || shard.Count > math.MaxInt32 {
+				return nil, fmt.Errorf("malformed catalog: relay %q has shard %v", relay.Name, shard)
+			}
 		}
 	}
 	return &c, nil

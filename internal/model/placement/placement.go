@@ -111,11 +111,12 @@ func (l List) Held(shape partition.Shape, name string) []partition.ID {
 }
 
 // Predecessors names, for each relay, the one whose partitions it is first in line to take over.
-// A relay that is alone in its set has none.
+// A relay that is alone in its set has none, which is "".
 func (l List) Predecessors() map[string]string {
 	predecessors := map[string]string{}
 	for _, set := range l.sets() {
 		if len(set) == 1 {
+			predecessors[set[0].Name] = ""
 			continue
 		}
 		for i, relay := range set {

@@ -69,9 +69,10 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 			boundInWords(c.Staleness.Bound), boundInWords(recorded.Bound)))
 	}
 	for _, region := range c.Regions {
-		listed, inLog := names(region.Relays, relayInWords), names(recorded.Relays[region.Name], relayInWords)
+		membership, _ := recorded.Membership(region.Name)
+		listed, inLog := names(region.Relays, relayInWords), names(membership.Goal(), relayInWords)
 		if !slices.Equal(listed, inLog) {
-			found = append(found, fmt.Errorf("its file gives %s the relays %v, but the origin recorded %v, which hosts use: make the files alike, and restart the nodes whose file changed",
+			found = append(found, fmt.Errorf("its file gives %s other relays than the origin recorded, which are in force: make the files alike. It has %v, and the origin %v",
 				region.Name, listed, inLog))
 		}
 	}
@@ -115,8 +116,8 @@ func Overlay(description *freshetv1.DescribeResponse, recorded *catalog.Catalog,
 	if recorded != nil {
 		overlayTables(description, recorded)
 		description.Bound = durationpb.New(recorded.Bound)
-		if relays := recorded.Relays[description.Site]; relays != nil {
-			description.Relays = describeRelays(withAddressesOf(DescribedRelays(description), relays))
+		if membership, known := recorded.Membership(description.Site); known {
+			description.Relays = describeMembership(membership.WithAddressesOf(DescribedMembership(description).Everyone()))
 		}
 	}
 	if request.GetWithoutTables() {
@@ -141,16 +142,4 @@ func overlayTables(description *freshetv1.DescribeResponse, recorded *catalog.Ca
 		id := recorded.Tables[table.Name]
 		table.Format, table.Dimension = freshetv1.Format(id.Format()), uint32(id.Dimension())
 	}
-}
-
-// withAddressesOf returns the recorded relays, with the addresses of a relay's own file
-// where that has them. They may be ones that work only inside the region.
-func withAddressesOf(inFile, recorded placement.List) placement.List {
-	relays := slices.Clone(recorded)
-	for i, relay := range relays {
-		if at := inFile.Index(relay.Name); at >= 0 {
-			relays[i].Address = inFile[at].Address
-		}
-	}
-	return relays
 }

@@ -4,7 +4,6 @@ package config
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -137,27 +136,6 @@ func (c *Config) Budgets(from string) map[string]float64 {
 		}
 	}
 	return budgets
-}
-
-// Senders names the nodes that share each site's budgets.
-func (c *Config) Senders() map[string][]string {
-	senders := map[string][]string{c.Origin.Site: names(c.Origin.Nodes, nodeName)}
-	for _, region := range c.Regions {
-		senders[region.Name] = region.Relays.Names()
-	}
-	return senders
-}
-
-// Lenders names, for each relay of a region that has links to other regions, the
-// relay before it. That is the one whose partitions it takes over, and so whose budget it may need.
-func (c *Config) Lenders() map[string]string {
-	lenders := map[string]string{}
-	for _, region := range c.Regions {
-		if len(c.Budgets(region.Name)) > 1 {
-			maps.Copy(lenders, region.Relays.Predecessors())
-		}
-	}
-	return lenders
 }
 
 // Topology returns what routes are worked out from.

@@ -120,7 +120,8 @@ func TestWhatARunningNodeCanChange(t *testing.T) {
 		{"cluster: ranking", "cluster: ranking\npartitions: 12", "fixed for life"},
 		{"dimension: 64", "dimension: 32", `"items" was removed or reshaped`},
 		{"bound: 15m", "bound: 20m", "staleness: "},
-		{"10.1.0.2", "10.1.0.3", "regions: "},
+		{"10.1.0.2", "10.1.0.3", ""},
+		{"asia", "india", "regions: "},
 		{"  - {from: europe", "#", "links: "},
 	} {
 		err := running.CanBecome(mustParse(t, example(t, test.old, test.new)))

@@ -8,8 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
-// Describe returns what the named origin node or relay tells hosts and
-// clients, which have no file of their own. A relay adds its hosts.
+// Describe returns what the named origin node tells clients, which have no file of their own.
 func (c *Config) Describe(node string) *freshetv1.DescribeResponse {
 	description := &freshetv1.DescribeResponse{
 		Node:        node,
@@ -29,11 +28,13 @@ func (c *Config) Describe(node string) *freshetv1.DescribeResponse {
 			Precision: table.Precision.describe(),
 		})
 	}
-	if _, region, err := c.Relay(node); err == nil {
-		description.Role = freshetv1.Role_ROLE_RELAY
-		description.Site = region.Name
-		description.Relays = describeRelays(region.Relays)
-	}
+	return description
+}
+
+// DescribeRelay is Describe for a relay of a region, which the file may have stopped listing. The relay adds its hosts.
+func (c *Config) DescribeRelay(node, region string) *freshetv1.DescribeResponse {
+	description := c.Describe(node)
+	description.Role, description.Site, description.Relays = freshetv1.Role_ROLE_RELAY, region, describeRelays(c.relaysIn(region))
 	return description
 }
 
@@ -56,14 +57,30 @@ func describeRelays(relays placement.List) []*freshetv1.Node {
 	return described
 }
 
-// DescribedRelays returns the relays in a description. One whose shard makes no sense is left out.
-func DescribedRelays(description *freshetv1.DescribeResponse) placement.List {
-	var relays placement.List
-	for _, node := range description.Relays {
-		if node.ShardIndex < max(node.ShardCount, 1) {
-			shard := partition.Shard{Index: int(node.ShardIndex), Count: int(node.ShardCount)}
-			relays = append(relays, placement.Relay{Name: node.Name, Address: node.Address, Shard: shard, Serves: node.Serves})
+func describeMembership(membership placement.Membership) []*freshetv1.Node {
+	others := describeRelays(membership.Other.Without(membership.Relays))
+	for _, other := range others {
+		other.Transition = freshetv1.Transition_TRANSITION_JOINING
+		if membership.Stage == placement.Leaving {
+			other.Transition = freshetv1.Transition_TRANSITION_LEAVING
 		}
 	}
-	return relays
+	return append(describeRelays(membership.Relays), others...)
+}
+
+// DescribedMembership returns the relays in a description, which tells no more of a change than who
+// is joining or leaving. A relay whose shard makes no sense is left out.
+func DescribedMembership(description *freshetv1.DescribeResponse) (membership placement.Membership) {
+	for _, node := range description.Relays {
+		shard := partition.Shard{Index: int(node.ShardIndex), Count: int(node.ShardCount)}
+		relay := placement.Relay{Name: node.Name, Address: node.Address, Shard: shard, Serves: node.Serves}
+		switch {
+		case shard.Index >= max(shard.Count, 1):
+		case node.Transition == freshetv1.Transition_TRANSITION_UNSPECIFIED:
+			membership.Relays = append(membership.Relays, relay)
+		default:
+			membership.Other = append(membership.Other, relay)
+		}
+	}
+	return membership
 }

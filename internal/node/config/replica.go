@@ -14,6 +14,7 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 			Role: role, Incarnation: rand.Uint64(),
 		},
 		Partitions: c.Partitions,
+		Groups:     c.Groups,
 		Target:     c.Staleness.Target,
 		Bound:      c.Staleness.Bound,
 		Policy:     c.Feeds.Policy,

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -62,7 +63,7 @@ func (w *Watcher) Refusal() error {
 }
 
 // Run reloads the file when it changes and on SIGHUP, until ctx ends. It
-// calls apply with each new configuration, before Current returns it.
+// calls apply with each new configuration, before Current returns it, and again whenever the catalog has changed.
 func (w *Watcher) Run(ctx context.Context, apply func(*Config)) {
 	hangup := make(chan os.Signal, 1)
 	signal.Notify(hangup, syscall.SIGHUP)
@@ -75,6 +76,7 @@ func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply fun
 	defer poll.Stop()
 
 	var previous []byte
+	var applied *catalog.Catalog
 	for {
 		asked := false
 		select {
@@ -95,6 +97,10 @@ func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply fun
 			w.reload(text, apply)
 		}
 		previous = text
+		if recorded := w.Recorded(); recorded != applied {
+			applied = recorded
+			apply(w.Current())
+		}
 	}
 }
 
@@ -126,7 +132,7 @@ func (w *Watcher) refuse(err error) {
 }
 
 // CanBecome returns why a running node cannot move from c to next, if it
-// cannot. Budgets, weights, precisions and origin nodes may change, and tables may be added or retired.
+// cannot. Budgets, weights, precisions, origin nodes and relays may change, and tables may be added or retired.
 func (c *Config) CanBecome(next *Config) error {
 	if c.Fingerprint() != next.Fingerprint() {
 		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
@@ -147,11 +153,11 @@ func (c *Config) CanBecome(next *Config) error {
 		{"staleness", c.Staleness == next.Staleness},
 		{"feeds", c.Feeds.needingRestart() == next.Feeds.needingRestart()},
 		{"origin", c.Origin.Site == next.Origin.Site},
-		{"regions", reflect.DeepEqual(c.Regions, next.Regions)},
+		{"regions", slices.Equal(c.RegionNames(), next.RegionNames())},
 		{"links", sameLinks},
 	} {
 		if !section.same {
-			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes and new tables take effect while a node runs: restart it, or undo the change")
+			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes, relays and new tables take effect while a node runs: restart it, or undo the change")
 		}
 	}
 	return nil

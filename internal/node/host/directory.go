@@ -26,7 +26,7 @@ import (
 
 const (
 	// relaysFile remembers the region's relays, an address a line, so that a
-	// host can restart while the one on its command line is down.
+	// host can restart while the one on its command line is down or gone.
 	relaysFile = "relays"
 	// askPatience is how long one relay may take to answer.
 	askPatience = time.Second
@@ -34,20 +34,24 @@ const (
 	askRest = 200 * time.Millisecond
 	// followEvery is how often, on average, a host that has joined asks again.
 	followEvery = 30 * time.Second
+	// followRest is the same for a host that has reason to doubt what it was told.
+	followRest = 2 * time.Second
 )
 
 // errWrongRelay says that a node answered, but is not a relay of the host's region.
 var errWrongRelay = errors.New("give --relay the address of a relay of the region, or correct --region")
 
-// directory is what a relay has told a host of its cluster. The host takes its partitions and relays
-// from that when it joins. It takes its tables and its bound from the catalog, which comes with the rows.
+// directory is what a relay has told a host of its cluster. The host takes its partitions from that
+// when it joins. It takes its tables, its relays and its bound from the catalog, which comes with the rows.
 type directory struct {
 	region      string
 	credentials *trust.Credentials
 	folder      disk.FS
 	log         *slog.Logger
-	// relays is whom to ask, in order. Only join and then follow touch it.
-	relays []string
+	// relays is whom to ask: those given on the command line, and those remembered
+	// on the disk or described since. Only join and then follow touch these.
+	relays, given, remembered []string
+	doubt                     chan struct{}
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
 
@@ -57,13 +61,16 @@ type directory struct {
 
 func newDirectory(options Options, folder disk.FS) *directory {
 	d := &directory{
-		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, relays: strings.Split(options.Relay, ","),
+		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, given: strings.Split(options.Relay, ","),
+		doubt:   make(chan struct{}, 1),
 		trouble: errors.New("none has answered yet"),
 	}
+	d.addRelays(d.given...)
 	// Without the file there is only one relay to ask, which is how every host begins.
 	_ = checkpoint.Read(folder, relaysFile, d.region, func(r io.Reader) error {
 		text, err := io.ReadAll(r)
-		d.addRelays(strings.Fields(string(text))...)
+		d.remembered = strings.Fields(string(text))
+		d.addRelays(d.remembered...)
 		return err
 	})
 	return d
@@ -87,7 +94,8 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 				d.description.Store(description)
 				return description, nil
 			}
-			if i == 0 && errors.Is(err, errWrongRelay) {
+			// A host that has run before goes on: its first relay may have been removed, and the address used again.
+			if i == 0 && errors.Is(err, errWrongRelay) && len(d.remembered) == 0 {
 				return nil, err
 			}
 			if d.setTrouble(err); attempt == 0 {
@@ -100,47 +108,75 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 	}
 }
 
-// follow keeps the tables' settings up to date until ctx ends. The caller owns the data folder.
+// follow keeps the description up to date until ctx ends. The caller owns the data folder.
 func (d *directory) follow(ctx context.Context, own func() clusterid.ID) {
-	var relays []string
-	for _, relay := range d.description.Load().Relays {
-		relays = append(relays, relay.Address)
-	}
-	d.addRelays(relays...)
-	if err := checkpoint.Write(d.folder, relaysFile, d.region, func(w io.Writer) error {
-		_, err := io.WriteString(w, strings.Join(relays, "\n"))
-		return err
-	}); err != nil {
-		d.log.Warn("cannot remember the region's relays", "error", err)
-	}
-	for clock.Sleep(ctx, followEvery/2+rand.N(followEvery)) {
+	for {
+		d.rememberRelays()
+		if !clock.Sleep(ctx, followRest/2+rand.N(followRest)) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.doubt:
+		case <-time.After(followEvery/2 + rand.N(followEvery)):
+		}
 		d.refresh(ctx, own())
 	}
 }
 
-// refresh takes the tables of the first relay of the host's cluster that answers.
+// askSoon has follow ask again without waiting for its turn.
+func (d *directory) askSoon() {
+	select {
+	case d.doubt <- struct{}{}:
+	default:
+	}
+}
+
+// rememberRelays keeps the described relays as those to ask, now and after a restart.
+func (d *directory) rememberRelays() {
+	var addresses []string
+	for _, relay := range d.description.Load().Relays {
+		addresses = append(addresses, relay.Address)
+	}
+	d.relays = slices.Clone(d.given)
+	d.addRelays(addresses...)
+	if slices.Equal(addresses, d.remembered) {
+		return
+	}
+	err := checkpoint.Write(d.folder, relaysFile, d.region, func(w io.Writer) error {
+		_, err := io.WriteString(w, strings.Join(addresses, "\n"))
+		return err
+	})
+	if err != nil {
+		d.log.Warn("cannot remember the region's relays", "error", err)
+		return
+	}
+	d.remembered = addresses
+}
+
+// refresh takes the tables and the relays from a relay of the host's cluster.
+// It asks in a random order, so that one whose news is old cannot hold the host back for long.
 func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
-	for i, address := range d.relays {
-		next, known := d.describe(), d.description.Load()
-		told, err := d.askRelay(ctx, address)
-		if err != nil || told.Fingerprint != known.Fingerprint || !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
+	for _, i := range rand.Perm(len(d.relays)) {
+		next := d.describe()
+		told, err := d.askRelay(ctx, d.relays[i])
+		if err != nil || told.Fingerprint != next.Fingerprint || !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
-		d.relays[0], d.relays[i] = address, d.relays[0]
-		next.Tables = told.Tables
+		next.Tables, next.Relays = told.Tables, told.Relays
 		d.description.Store(next)
-		d.setTrouble(outdated(known, told))
+		d.setTrouble(outdated(next, told))
 		return
 	}
 }
 
 // outdated says whether the cluster has changed in a way that takes a restart.
 func outdated(joined, told *freshetv1.DescribeResponse) error {
-	sameRelays := slices.EqualFunc(joined.Relays, told.Relays, func(a, b *freshetv1.Node) bool { return proto.Equal(a, b) })
-	if sameRelays && proto.Equal(joined.Target, told.Target) {
+	if proto.Equal(joined.Target, told.Target) {
 		return nil
 	}
-	return fmt.Errorf("relay %s has other relays or another staleness.target than when this host joined: restart the host", told.Node)
+	return fmt.Errorf("relay %s has another staleness.target than when this host joined: restart the host", told.Node)
 }
 
 // describe returns a copy of the cluster's description. The host must have joined.

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -27,9 +26,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -151,6 +148,7 @@ func (h *host) hold(ctx context.Context) error {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return held.Run(ctx) })
+	tasks.Go(func() error { h.followRelays(ctx, held); return nil })
 	tasks.Go(func() error { h.directory.follow(ctx, held.Cluster.ID); return nil })
 	tasks.Go(func() error {
 		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
@@ -165,7 +163,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 		return nil, fmt.Errorf("--shard: the cluster's %d partitions cannot make %d shards: use at most %[1]d", partitions, h.options.Shard.Count)
 	}
 	holds, chores := h.options.Shard.Partitions(partitions), chore.NewPacer(cluster.Target.AsDuration())
-	holders := config.DescribedRelays(cluster).Holders(partition.Shape{Partitions: partitions, Groups: groups})
+	holders := config.DescribedMembership(cluster).Relays.Holders(partition.Shape{Partitions: partitions, Groups: groups})
 	node, err := regional.Open(regional.Options{
 		Replica: serving.NewHost(serving.HostOptions{
 			Options: replica.Options{
@@ -174,6 +172,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 					Role: replica.Host, Incarnation: rand.Uint64(),
 				},
 				Partitions: partitions,
+				Groups:     groups,
 				Target:     cluster.Target.AsDuration(),
 				Bound:      cluster.Bound.AsDuration(),
 				Log:        h.options.Log,
@@ -194,7 +193,6 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 	if err != nil {
 		return nil, err
 	}
-	node.Exchange.SetPeers(remotes(cluster.Site, holders, holds))
 	h.node.Store(node)
 	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Chores: chores, Described: describedTables(cluster)})
 	return node, nil
@@ -208,20 +206,6 @@ func describedTables(cluster *freshetv1.DescribeResponse) *catalog.Catalog {
 		described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
 	}
 	return described
-}
-
-// remotes lists the relays that hold any of the partitions.
-func remotes(region string, holders []placement.List, partitions []partition.ID) []link.Remote {
-	var relays []link.Remote
-	for _, p := range partitions {
-		for _, holder := range holders[p] {
-			relay := link.Remote{Name: holder.Name, Site: region, Address: holder.Address}
-			if !slices.Contains(relays, relay) {
-				relays = append(relays, relay)
-			}
-		}
-	}
-	return relays
 }
 
 // checkCluster lets all pass while the host has no id, since it then refuses every lookup in the usual way.

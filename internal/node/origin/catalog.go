@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -37,6 +38,8 @@ const (
 	// A node polls every pollSoon while its file differs from the catalog, and otherwise every pollEvery.
 	pollSoon, pollEvery = 100 * time.Millisecond, time.Second
 	pollPatience        = time.Second
+	// pollWhileChanging sets the pace of a change of relays.
+	pollWhileChanging = 250 * time.Millisecond
 	// recordPatience is how long a call waits for its table to be recorded.
 	recordPatience = 5 * time.Second
 )
@@ -59,7 +62,7 @@ func (o *origin) catalogInForce() *catalog.Catalog {
 func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.CatalogResponse, error) {
 	response := &report.CatalogResponse{
 		Cluster: o.self.Cluster, ClusterId: string(o.cluster.ID()), Node: o.self.Name,
-		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(),
+		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(), Logged: o.loggedCatalogs(),
 	}
 	tables, complete := o.replica.TablesHeld()
 	for _, table := range tables {
@@ -72,7 +75,7 @@ func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.Catal
 }
 
 // pollCatalog does steps 1 and 2 until ctx ends.
-func (o *origin) pollCatalog(ctx context.Context, others *siblings) {
+func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *changeObserver) {
 	var due time.Duration
 	for now := range clock.Ticks(ctx, pollSoon) {
 		known := o.replica.Catalog()
@@ -80,11 +83,18 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings) {
 			continue
 		}
 		due = now + pollEvery
+		if known.Changing() {
+			due = now + pollWhileChanging
+		}
 		poll, complete := o.poll(ctx, others)
 		// The first catalog must not contradict rows that are still being loaded, or that only a silent node holds.
 		if known = o.replica.Catalog(); known == nil && len(complete) < o.shape.Partitions {
 			continue
 		}
+		if !o.leads(0) {
+			continue
+		}
+		changes.addTo(ctx, &poll, known)
 		if amended := known.Amend(poll); amended != known {
 			o.proposeCatalog(ctx, 0, amended)
 		}
@@ -98,6 +108,8 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	defer cancel()
 	nodes := o.watcher.Current().Origin.Nodes
 	poll.Nodes, complete = len(nodes), map[partition.ID]bool{}
+	poll.Evidence = placement.Evidence{Shape: o.shape, Groups: make([]placement.Logged, o.shape.Groups)}
+	poll.LeastRevision = uint64(max(0, time.Now().Unix()))
 	var asking sync.WaitGroup
 	var adding sync.Mutex
 	var outdated atomic.Bool
@@ -113,6 +125,7 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 			adding.Lock()
 			defer adding.Unlock()
 			poll.Files = append(poll.Files, file)
+			addLogged(poll.Evidence.Groups, answer.Logged)
 			for _, table := range answer.TablesHeld {
 				poll.Held = append(poll.Held, row.Table(table))
 			}

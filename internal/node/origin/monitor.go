@@ -22,7 +22,7 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble, Sicknesses: o.checkup.sicknesses}
 	tables := newTableReporter(o)
 	monitor := status.NewOrigin(node,
-		status.OriginOptions{Config: o.watcher.Current, Groups: o.reportGroups, Tables: tables.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+		status.OriginOptions{Config: o.withAllRelays, Catalog: o.replica.Catalog, Groups: o.reportGroups, Tables: tables.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
 	listener.Metrics.MustRegister(status.TableCollector{Tables: tables.report})

@@ -142,7 +142,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		self: options.Self, shape: cluster.Shape(),
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
-	o.replica = exporter.New(exporter.Options{Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders()})
+	o.replica = exporter.New(exporter.Options{Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions()})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.steering = newSteering(o)
@@ -206,7 +206,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.tick(life) })
 	tasks.Go(func() error { return o.enrolment.run(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
-	tasks.Go(func() error { o.pollCatalog(life, others); return nil })
+	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
@@ -247,7 +247,7 @@ func (o *origin) apply(cluster *config.Config) {
 	if lowered {
 		o.replica.NoteLoweredBudget()
 	}
-	o.replica.Senders.Set(cluster.Senders())
+	o.replica.Senders.Set(cluster.Senders(o.replica.Catalog()))
 	o.replica.SetWeights(cluster.Weights())
 	o.steering.fixedSteps.add(cluster.Tables)
 	o.steering.sampler.SetEnabled(slices.ContainsFunc(cluster.Tables, isSteered))

@@ -33,7 +33,7 @@ var errLoading = errors.New("loading its checkpoints")
 type Options struct {
 	// Replica holds no partition yet.
 	Replica *serving.Node
-	// Holds lists the partitions to keep a copy of.
+	// Holds lists the partitions to keep a copy of, until SetHolds.
 	Holds  []partition.ID
 	Folder disk.FS
 	Owner  disk.Identity
@@ -53,6 +53,7 @@ type Node struct {
 	options Options
 	log     *slog.Logger
 	loaded  atomic.Bool
+	holds   atomic.Pointer[[]partition.ID]
 }
 
 // Open claims the data folder. The node holds no rows until Run.
@@ -63,6 +64,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Replica: options.Replica, Cache: cache, options: options, log: log}
+	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
 	}

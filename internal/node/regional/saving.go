@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // Saving says when a node writes its rows to disk.
@@ -28,9 +29,10 @@ const (
 
 func (n *Node) load(ctx context.Context) {
 	start := clock.Now()
+	n.adjustCopies(func(partition.ID) {})
 	var loads errgroup.Group
 	loads.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range n.options.Holds {
+	for _, p := range n.held() {
 		loads.Go(func() error {
 			if ctx.Err() == nil {
 				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
@@ -40,7 +42,7 @@ func (n *Node) load(ctx context.Context) {
 	}
 	if loads.Wait() == nil {
 		n.loaded.Store(true)
-		n.log.Info("loaded the disk", "partitions", len(n.options.Holds), "took", clock.Now()-start)
+		n.log.Info("loaded the disk", "partitions", len(n.held()), "took", clock.Now()-start)
 	}
 }
 
@@ -52,6 +54,7 @@ func (n *Node) keepSaved(ctx context.Context) {
 		return
 	}
 	for ctx.Err() == nil {
+		n.adjustCopies(n.beginSaving)
 		if !n.Cache.SaveNext(clock.Now()) {
 			clock.Sleep(ctx, pollEvery)
 		}
@@ -62,8 +65,8 @@ func (n *Node) keepSaved(ctx context.Context) {
 // It leaves a disk that is too slow, or hangs, to the end of the process.
 func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
 	patience := stopGrace
-	for _, p := range n.options.Holds {
-		_, held := n.Replica.Copy(p).Unsaved()
+	for each := range n.Replica.Copies {
+		_, held := each.Unsaved()
 		patience += time.Duration(float64(held) / slowestSave * float64(time.Second))
 	}
 	saved := make(chan struct{})

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,10 @@ import (
 // garbageBytes may gather between collections.
 const garbageBytes = 16 << 20
 
-var errStarting = errors.New("starting")
+var (
+	errStarting    = errors.New("starting")
+	errServesOther = errors.New("its file has changed what it serves: restart it")
+)
 
 // Options are a relay's command line.
 type Options struct {
@@ -51,7 +55,7 @@ type Options struct {
 type relay struct {
 	freshetv1.UnimplementedDirectoryServiceServer
 	self     placement.Relay
-	region   config.Region
+	region   string
 	watcher  *config.Watcher
 	node     *regional.Node
 	importer *importer.Node
@@ -72,10 +76,12 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	r := &relay{watcher: watcher}
-	if r.self, r.region, err = watcher.Current().Relay(options.Name); err != nil {
+	entry, region, err := watcher.Current().Relay(options.Name)
+	if err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
-	self := trust.Identity{Cluster: watcher.Current().Cluster, Role: trust.Relay, Site: r.region.Name, Name: r.self.Name}
+	r.self, r.region = entry, region.Name
+	self := trust.Identity{Cluster: watcher.Current().Cluster, Role: trust.Relay, Site: r.region, Name: r.self.Name}
 	if err := options.Security.Credentials.Allow(self); err != nil {
 		return err
 	}
@@ -96,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 	watcher.Recorded = r.node.Replica.Catalog
 	r.others = newOtherHosts(options.Security.Credentials)
 	defer r.others.close()
-	options.Log.Info("started", "region", r.region.Name, "address", listener.Address(), "serves", r.self.Serves)
+	options.Log.Info("started", "region", r.region, "address", listener.Address(), "serves", r.self.Serves)
 	return errors.Join(r.serve(ctx, listener, options.Log), r.node.Close())
 }
 
@@ -154,13 +160,14 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 
 // trouble returns what an operator should put right, or nil.
 func (r *relay) trouble() error {
-	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), r.watcher.Current().Disagreement(r.node.Replica.Catalog()))
+	cluster := r.watcher.Current()
+	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), cluster.Disagreement(r.node.Replica.Catalog()), r.outdated(cluster))
 }
 
 // holdShare lets the relay spend its part of the links out of its region. Where
 // those carry rows, that part is on loan, and a dead relay's goes to its borrower.
 func (r *relay) holdShare(ctx context.Context) {
-	_, lends := r.watcher.Current().Lenders()[r.self.Name]
+	lends := slices.Contains(r.watcher.Current().MeshRegions(), r.region)
 	for range clock.Ticks(ctx, loan.Term/40) {
 		senders := r.importer.Senders.Count()
 		each := 1 / float64(senders)
@@ -173,36 +180,43 @@ func (r *relay) holdShare(ctx context.Context) {
 	}
 }
 
-// apply puts in force the parts of a configuration that may change.
+// apply puts in force the parts of a configuration that may change, and the relays that the origin has recorded.
 func (r *relay) apply(cluster *config.Config) {
-	r.node.Exchange.SetPeers(r.peers(cluster))
-	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region.Name), 0)
+	recorded := r.node.Replica.Catalog()
+	// A relay that has been removed keeps its rows, since it may be serving them.
+	if partitions, listed := r.partitionsToHold(cluster, cluster.Membership(recorded, r.region)); listed {
+		r.node.SetHolds(partitions)
+	}
+	r.node.Exchange.SetPeers(r.peers(cluster.WithAllRelays(recorded)))
+	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region), 0)
 	if lowered {
 		r.node.Replica.NoteLoweredBudget()
 	}
-	r.plan.Store(route.NewPlan(cluster.Topology()))
-	r.importer.Senders.Set(cluster.Senders())
+	r.plan.Store(route.NewPlan(cluster.WithImporters(recorded).Topology()))
+	r.importer.Senders.Set(cluster.Senders(recorded))
 	r.node.Replica.SetWeights(cluster.Weights())
 }
 
 func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logger) regional.Options {
 	cluster := r.watcher.Current()
-	holders := r.region.Relays.Holders(cluster.Shape())
+	inFile := cluster.Membership(nil, r.region).Relays
+	holders := inFile.Holders(cluster.Shape())
 	options := importer.Options{
-		Options: cluster.Replica(replica.Relay, r.region.Name, config.Node{Name: r.self.Name, Address: r.self.Address}),
+		Options: cluster.Replica(replica.Relay, r.region, config.Node{Name: r.self.Name, Address: r.self.Address}),
 		Relays:  func(p partition.ID) []string { return holders[p].Names() },
 		Route: func(p partition.ID, view route.View) route.Choice {
-			return r.plan.Load().Choose(r.region.Name, p, view)
+			return r.plan.Load().Choose(r.region, p, view)
 		},
-		NoRefill: cluster.Feeds.NoRefill,
-		Lenders:  cluster.Lenders(),
+		NoRefill:    cluster.Feeds.NoRefill,
+		Lenders:     cluster.Lenders(),
+		MeshRegions: cluster.MeshRegions(),
 	}
 	options.Log = log
 	_, _ = rand.Read(options.Secret[:]) // it never fails
 	r.importer = importer.New(options)
 	return regional.Options{
 		Replica: r.importer.Node,
-		Holds:   r.region.Relays.Held(cluster.Shape(), r.self.Name),
+		Holds:   inFile.Held(cluster.Shape(), r.self.Name),
 		Folder:  folder,
 		Owner: disk.Identity{
 			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
@@ -210,27 +224,6 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Port:   listener,
 		Chores: r.chores,
 	}
-}
-
-// peers lists whom the relay dials: every origin node, and the relays of its
-// own and linked regions. Of two relays the one with the lower name dials.
-func (r *relay) peers(cluster *config.Config) []link.Remote {
-	var peers []link.Remote
-	for _, node := range cluster.Origin.Nodes {
-		peers = append(peers, link.Remote{Name: node.Name, Site: cluster.Origin.Site, Address: node.Address})
-	}
-	budgets := cluster.Budgets(r.region.Name)
-	for _, region := range cluster.Regions {
-		if _, linked := budgets[region.Name]; !linked && region.Name != r.region.Name {
-			continue
-		}
-		for _, node := range region.Relays {
-			if r.self.Name < node.Name {
-				peers = append(peers, link.Remote{Name: node.Name, Site: region.Name, Address: node.Address})
-			}
-		}
-	}
-	return peers
 }
 
 func (r *relay) catalogLabel() string {

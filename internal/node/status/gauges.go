@@ -47,11 +47,11 @@ func (o *Origin) Gauges() (gauges []prometheus.Collector) {
 	gauges = append(gauges, WrongFolderGauge(func() bool {
 		return o.node.Exchange.Cluster.Trouble() != nil || slices.ContainsFunc(o.options.Groups(), behind)
 	}))
-	for _, region := range o.options.Config().Regions {
+	for i, region := range o.options.Config().Regions {
 		gauges = append(gauges, gaugeOf("relays_heard", "The region's relays whose reports reach this node.",
 			prometheus.Labels{"region": region.Name}, func() float64 {
 				current, _ := o.relays.reports(clock.Now())
-				return float64(len(relaysAmong(current, region)))
+				return float64(len(relaysAmong(current, o.options.Config().Regions[i])))
 			}))
 	}
 	return gauges

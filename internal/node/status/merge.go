@@ -5,7 +5,7 @@
 // link does not grow with their number. The origin node that is asked for the
 // status gathers its siblings' reports and merges them all.
 //
-// No promise rests on anything here.
+// No promise rests on anything here, apart from the revision of the catalog that a relay reports.
 package status
 
 import (

@@ -13,6 +13,8 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -34,7 +36,9 @@ type Origin struct {
 
 // OriginOptions is what only an origin node can tell its monitor.
 type OriginOptions struct {
-	Config func() *config.Config
+	// Config returns the node's file, but with all the relays that are recorded in Catalog.
+	Config  func() *config.Config
+	Catalog func() *catalog.Catalog
 	// Groups describes the node's part in each of its Raft groups.
 	Groups func() []*report.Group
 	// Tables describes how the node's tables are rounded.
@@ -103,12 +107,22 @@ type statusRound struct {
 
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
-	return statusRound{began, merge(o.options.Config(), o.gather(context.Background()))}, nil
+	reports := o.gather(context.Background())
+	cluster := o.options.Config()
+	status := merge(cluster, reports)
+	warnOfChanges(status, cluster, o.options.Catalog(), reports)
+	return statusRound{began, status}, nil
 }
 
 // gather returns the reports of the origin nodes that are up.
 func (o *Origin) gather(ctx context.Context) []*report.ReportResponse {
 	return askAll(ctx, o.options, report.ReportServiceClient.Report, &report.ReportRequest{})
+}
+
+// RelayEvidence asks the origin nodes that are up what the relays have told them.
+func (o *Origin) RelayEvidence(ctx context.Context) map[string]placement.Report {
+	_, reports := withoutForeign(o.gather(ctx))
+	return relayEvidence(reports)
 }
 
 // Enrolments asks the origin nodes that are up for their cluster ids.

@@ -44,6 +44,9 @@ func (r *Relay) Run(ctx context.Context) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
+		if recorded := r.node.Replica.Catalog(); recorded != nil {
+			said.CatalogRevision = recorded.Revision
+		}
 		r.node.send(said)
 	})
 }
@@ -76,6 +79,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 		said.Partitions = append(said.Partitions, uint32(held.Partition))
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
+		said.Ready = append(said.Ready, held.NotReady == nil)
 		said.Served = append(said.Served, served[held.Partition])
 		if !served[held.Partition] {
 			unserved++

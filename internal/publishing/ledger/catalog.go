@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/larkfeed/freshet/internal/model/catalog"
+import (
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/placement"
+)
 
 // kindCatalog is followed by an encoded catalog, which is merged into the group's. It takes no version.
 //
@@ -17,6 +20,15 @@ func CatalogEntry(proposed *catalog.Catalog) []byte {
 // Catalog returns what the group has recorded, or nil. It may be called at any time.
 func (l *Ledger) Catalog() *catalog.Catalog { return l.catalog.Load() }
 
+// Logged returns the revision of that catalog, and a version that the group had not passed when it logged it.
+// It may be called at any time.
+func (l *Ledger) Logged() placement.Logged {
+	if logged := l.logged.Load(); logged != nil {
+		return *logged
+	}
+	return placement.Logged{}
+}
+
 func (l *Ledger) applyCatalog(body []byte) error {
 	proposed, err := catalog.Decode(body)
 	if err != nil {
@@ -30,4 +42,7 @@ func (l *Ledger) record(news *catalog.Catalog) {
 	merged := l.Catalog().Merge(news)
 	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
 	l.catalog.Store(merged)
+	if merged != nil {
+		l.logged.Store(&placement.Logged{Revision: merged.Revision, Version: l.version})
+	}
 }

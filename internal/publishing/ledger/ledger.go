@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
@@ -43,6 +44,7 @@ type Ledger struct {
 	version, versionCopy row.Version
 	writers              *writers
 	catalog              atomic.Pointer[catalog.Catalog]
+	logged               atomic.Pointer[placement.Logged]
 	leading              bool
 	history              history.History
 	// nextTerm is the id of a term that has issued no version yet, or zero.
@@ -107,6 +109,7 @@ func (l *Ledger) Drop() {
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
+	l.logged.Store(nil)
 	l.history, l.nextTerm = history.History{}, 0
 	l.refusals.Forget()
 	l.grids.Store(nil)

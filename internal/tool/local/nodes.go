@@ -92,3 +92,29 @@ func (c *Cluster) AddOrigin() (*Process, error) {
 	}
 	return origin, origin.Start()
 }
+
+// AddRelay lists one more relay in the configuration, and starts it. With the zero shard it is a dedicated one.
+func (c *Cluster) AddRelay(region string, shard partition.Shard) (*Process, error) {
+	relay, err := c.newRelay(region, shard)
+	if err := cmp.Or(err, c.writeConfig(), c.Certify()); err != nil {
+		return nil, err
+	}
+	return relay, relay.Start()
+}
+
+// RemoveRelays takes relays out of the configuration. It leaves them running.
+func (c *Cluster) RemoveRelays(relays ...*Process) error {
+	for region, listed := range c.Relays {
+		c.Relays[region] = slices.DeleteFunc(slices.Clone(listed), func(p *Process) bool { return slices.Contains(relays, p) })
+	}
+	return c.writeConfig()
+}
+
+// AddHost starts one more plain host.
+func (c *Cluster) AddHost(region string, shard partition.Shard) (*Process, error) {
+	host, err := c.newHost(region, shard, c.Relays[region][0])
+	if err != nil {
+		return nil, err
+	}
+	return host, host.Start()
+}

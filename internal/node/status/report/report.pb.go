@@ -72,8 +72,10 @@ type CatalogResponse struct {
 	// The tables of which it has rows, and the partitions for which that list is complete.
 	TablesHeld         []uint64 `protobuf:"fixed64,5,rep,packed,name=tables_held,json=tablesHeld,proto3" json:"tables_held,omitempty"`
 	CompletePartitions []uint32 `protobuf:"varint,6,rep,packed,name=complete_partitions,json=completePartitions,proto3" json:"complete_partitions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For each group of which it has a member.
+	Logged        []*LoggedCatalog `protobuf:"bytes,75,rep,name=logged,proto3" json:"logged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogResponse) Reset() {
@@ -155,6 +157,74 @@ func (x *CatalogResponse) GetCompletePartitions() []uint32 {
 	return nil
 }
 
+func (x *CatalogResponse) GetLogged() []*LoggedCatalog {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
+// LoggedCatalog is a placement.Logged.
+type LoggedCatalog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedCatalog) Reset() {
+	*x = LoggedCatalog{}
+	mi := &file_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedCatalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedCatalog) ProtoMessage() {}
+
+func (x *LoggedCatalog) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedCatalog.ProtoReflect.Descriptor instead.
+func (*LoggedCatalog) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LoggedCatalog) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LoggedCatalog) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *LoggedCatalog) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -163,7 +233,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +245,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +258,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{2}
+	return file_report_proto_rawDescGZIP(), []int{3}
 }
 
 type AuditResponse struct {
@@ -199,7 +269,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +281,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +294,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{3}
+	return file_report_proto_rawDescGZIP(), []int{4}
 }
 
 type ReportRequest struct {
@@ -237,7 +307,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +319,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +332,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{4}
+	return file_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportRequest) GetOnlyEnrolment() bool {
@@ -294,7 +364,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +376,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +389,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{5}
+	return file_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportResponse) GetSender() *Sender {
@@ -393,7 +463,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +475,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +488,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{6}
+	return file_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Table) GetName() string {
@@ -466,7 +536,7 @@ type Rounding struct {
 
 func (x *Rounding) Reset() {
 	*x = Rounding{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +548,7 @@ func (x *Rounding) String() string {
 func (*Rounding) ProtoMessage() {}
 
 func (x *Rounding) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +561,7 @@ func (x *Rounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
 func (*Rounding) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rounding) GetStep() float64 {
@@ -548,7 +618,7 @@ type ErrorSums struct {
 
 func (x *ErrorSums) Reset() {
 	*x = ErrorSums{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +630,7 @@ func (x *ErrorSums) String() string {
 func (*ErrorSums) ProtoMessage() {}
 
 func (x *ErrorSums) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +643,7 @@ func (x *ErrorSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
 func (*ErrorSums) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ErrorSums) GetCount() float64 {
@@ -612,7 +682,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +694,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +707,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -671,7 +741,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +753,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +766,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -737,7 +807,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +819,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +832,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -845,7 +915,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +927,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +940,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sender) GetName() string {
@@ -920,7 +990,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1002,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1015,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sickness) GetNode() string {
@@ -986,7 +1056,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1068,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1081,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Link) GetTo() string {
@@ -1082,15 +1152,19 @@ func (x *Link) GetPartitionsFed() uint32 {
 type Relay struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The next four have an entry for each partition that the relay holds.
+	// The next five have an entry for each partition that the relay holds.
 	Partitions []uint32 `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	// The frontier's age in tenths of a second, or -1 without a proof.
 	Ages []int32  `protobuf:"zigzag32,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	Rows []uint64 `protobuf:"varint,4,rep,packed,name=rows,proto3" json:"rows,omitempty"`
 	// Whether some ready host holds it.
-	Served []bool      `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
-	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
-	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Served []bool `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
+	// Whether the relay's own copy is restored and fresh.
+	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
+	// The revision of its catalog. A change of relays rests on this; see package placement.
+	CatalogRevision uint64      `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	Audits          *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	Hosts           *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// The hosts and relays that it has lately turned away for having another cluster id.
 	Foreign *Trouble `protobuf:"bytes,40,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// Added by the origin node: how many tenths of a second ago the report arrived.
@@ -1103,7 +1177,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1189,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1202,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -1164,6 +1238,20 @@ func (x *Relay) GetServed() []bool {
 		return x.Served
 	}
 	return nil
+}
+
+func (x *Relay) GetReady() []bool {
+	if x != nil {
+		return x.Ready
+	}
+	return nil
+}
+
+func (x *Relay) GetCatalogRevision() uint64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
 }
 
 func (x *Relay) GetAudits() *Audits {
@@ -1217,7 +1305,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1317,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1330,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -1293,7 +1381,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1393,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1406,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -1348,7 +1436,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1448,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1461,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -1415,7 +1503,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1515,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1528,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{19}
+	return file_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1497,7 +1585,7 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x10\n" +
-	"\x0eCatalogRequest\"\xe0\x01\n" +
+	"\x0eCatalogRequest\"\x9a\x02\n" +
 	"\x0fCatalogResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x18\n" +
@@ -1507,7 +1595,12 @@ const file_report_proto_rawDesc = "" +
 	"\x04file\x18\x04 \x01(\fR\x04file\x12\x1f\n" +
 	"\vtables_held\x18\x05 \x03(\x06R\n" +
 	"tablesHeld\x12/\n" +
-	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\"\x0e\n" +
+	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\x128\n" +
+	"\x06logged\x18K \x03(\v2 .freshet.report.v1.LoggedCatalogR\x06logged\"[\n" +
+	"\rLoggedCatalog\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"6\n" +
 	"\rReportRequest\x12%\n" +
@@ -1579,7 +1672,7 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xf2\x02\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xb3\x03\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1587,7 +1680,9 @@ const file_report_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\x11R\x04ages\x12\x12\n" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
-	"\x06served\x18\x05 \x03(\bR\x06served\x121\n" +
+	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
+	"\x05ready\x18K \x03(\bR\x05ready\x12)\n" +
+	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x124\n" +
 	"\aforeign\x18( \x01(\v2\x1a.freshet.report.v1.TroubleR\aforeign\x12\x1b\n" +
@@ -1637,65 +1732,67 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_report_proto_goTypes = []any{
 	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
 	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
-	(*AuditRequest)(nil),    // 2: freshet.report.v1.AuditRequest
-	(*AuditResponse)(nil),   // 3: freshet.report.v1.AuditResponse
-	(*ReportRequest)(nil),   // 4: freshet.report.v1.ReportRequest
-	(*ReportResponse)(nil),  // 5: freshet.report.v1.ReportResponse
-	(*Table)(nil),           // 6: freshet.report.v1.Table
-	(*Rounding)(nil),        // 7: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),       // 8: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),       // 9: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),    // 10: freshet.report.v1.RefusedRelay
-	(*Group)(nil),           // 11: freshet.report.v1.Group
-	(*Sender)(nil),          // 12: freshet.report.v1.Sender
-	(*Sickness)(nil),        // 13: freshet.report.v1.Sickness
-	(*Link)(nil),            // 14: freshet.report.v1.Link
-	(*Relay)(nil),           // 15: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 16: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 17: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 18: freshet.report.v1.Trouble
-	(*Host)(nil),            // 19: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 20: freshet.v1.UnreadyCause
+	(*LoggedCatalog)(nil),   // 2: freshet.report.v1.LoggedCatalog
+	(*AuditRequest)(nil),    // 3: freshet.report.v1.AuditRequest
+	(*AuditResponse)(nil),   // 4: freshet.report.v1.AuditResponse
+	(*ReportRequest)(nil),   // 5: freshet.report.v1.ReportRequest
+	(*ReportResponse)(nil),  // 6: freshet.report.v1.ReportResponse
+	(*Table)(nil),           // 7: freshet.report.v1.Table
+	(*Rounding)(nil),        // 8: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),       // 9: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),       // 10: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),    // 11: freshet.report.v1.RefusedRelay
+	(*Group)(nil),           // 12: freshet.report.v1.Group
+	(*Sender)(nil),          // 13: freshet.report.v1.Sender
+	(*Sickness)(nil),        // 14: freshet.report.v1.Sickness
+	(*Link)(nil),            // 15: freshet.report.v1.Link
+	(*Relay)(nil),           // 16: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 17: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 18: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 19: freshet.report.v1.Trouble
+	(*Host)(nil),            // 20: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 21: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	12, // 0: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	11, // 1: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	15, // 2: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	15, // 3: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	9,  // 4: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
-	6,  // 5: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	7,  // 6: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	8,  // 7: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	8,  // 8: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	10, // 9: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	14, // 10: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	13, // 11: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	12, // 12: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	17, // 13: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	16, // 14: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	18, // 15: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	18, // 16: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	18, // 17: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	18, // 18: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	17, // 19: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	20, // 20: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 21: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	20, // 22: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	4,  // 23: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	2,  // 24: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	0,  // 25: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	5,  // 26: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	3,  // 27: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	1,  // 28: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	26, // [26:29] is the sub-list for method output_type
-	23, // [23:26] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
+	13, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	12, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	16, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	16, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	10, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	7,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
+	8,  // 7: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	9,  // 8: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	9,  // 9: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	11, // 10: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	15, // 11: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	14, // 12: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	13, // 13: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	18, // 14: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	17, // 15: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	19, // 16: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	19, // 17: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	19, // 18: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	19, // 19: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	18, // 20: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	21, // 21: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	18, // 22: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	21, // 23: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	5,  // 24: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	3,  // 25: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	0,  // 26: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	6,  // 27: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	4,  // 28: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	1,  // 29: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -1709,7 +1806,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -31,6 +31,12 @@ class Precision(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     PRECISION_EXACT: _ClassVar[Precision]
     PRECISION_FIXED: _ClassVar[Precision]
     PRECISION_AUTO: _ClassVar[Precision]
+
+class Transition(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    TRANSITION_UNSPECIFIED: _ClassVar[Transition]
+    TRANSITION_JOINING: _ClassVar[Transition]
+    TRANSITION_LEAVING: _ClassVar[Transition]
 ROLE_UNSPECIFIED: Role
 ROLE_ORIGIN: Role
 ROLE_RELAY: Role
@@ -44,6 +50,9 @@ PRECISION_UNSPECIFIED: Precision
 PRECISION_EXACT: Precision
 PRECISION_FIXED: Precision
 PRECISION_AUTO: Precision
+TRANSITION_UNSPECIFIED: Transition
+TRANSITION_JOINING: Transition
+TRANSITION_LEAVING: Transition
 
 class DescribeRequest(_message.Message):
     __slots__ = ("without_hosts", "without_tables", "only_own_hosts")
@@ -114,18 +123,20 @@ class Grid(_message.Message):
     def __init__(self, step: _Optional[float] = ..., finer_share: _Optional[float] = ...) -> None: ...
 
 class Node(_message.Message):
-    __slots__ = ("name", "address", "shard_index", "shard_count", "serves")
+    __slots__ = ("name", "address", "shard_index", "shard_count", "serves", "transition")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     SHARD_INDEX_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SERVES_FIELD_NUMBER: _ClassVar[int]
+    TRANSITION_FIELD_NUMBER: _ClassVar[int]
     name: str
     address: str
     shard_index: int
     shard_count: int
     serves: bool
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., serves: bool = ...) -> None: ...
+    transition: Transition
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., serves: bool = ..., transition: _Optional[_Union[Transition, str]] = ...) -> None: ...
 
 class Host(_message.Message):
     __slots__ = ("name", "address", "shard_index", "shard_count", "ready", "reason")

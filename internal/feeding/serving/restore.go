@@ -1,0 +1,43 @@
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+)
+
+// HandleProgress notes the relays that the copy has caught up with. A relay counts only if it is restored
+// itself: one that has just come back with an old disk may lack rows that it once fed to this host.
+func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
+	relay := in.Peer.Remote.Name
+	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
+		c.caughtUpWith = append(c.caughtUpWith, relay)
+	}
+	if !c.Restored() && c.hasAllThatWasImported(now) {
+		c.BecomeRestored()
+	}
+	c.Observe(now)
+}
+
+// hasAllThatWasImported is a host's faster way to be restored. Whatever it served was imported by
+// some relay, so it is enough to hold all that any relay had imported by the time of the start.
+// model/placement/change.go explains why these three conditions show that, though the relays may have changed.
+//
+// A relay has no such way, since it may have served or fed rows that only the origin still has.
+func (c *hostCopy) hasAllThatWasImported(now time.Duration) bool {
+	holders := c.Holders()
+	// The relays that it knows of.
+	for _, relay := range holders.All {
+		if !slices.Contains(c.caughtUpWith, relay) {
+			return false
+		}
+	}
+	// Those that have left.
+	if c.Partition.Rows.Frontier < holders.Floor {
+		return false
+	}
+	// Those that it has not heard of, because all of its own relays have long been cut off.
+	bound := c.Node.Bound()
+	return bound == 0 || now-c.AsOf() <= bound
+}

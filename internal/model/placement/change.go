@@ -1,0 +1,177 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Changing a region's relays without letting a row go backward.
+//
+// A restarted host may have an old or empty disk, so it cannot know what it served before. Every such row
+// was imported by some relay, so the host may answer once it has caught up with every relay that may have
+// imported one. It learns who those are from the relays themselves. When the list changes, that can fail in two ways:
+//
+//	(a) Relay A imports version 9 of a row, feeds it to the host, and is removed. B and C have only version 8.
+//	    The host restarts, catches up with B and C, and serves version 8.
+//	(b) A and B are cut off, and are replaced by C and D, which feed version 9 to the host. The host restarts,
+//	    and reaches only A and B. They tell it that they are the relays, and it serves version 8.
+//
+// The catalog travels ahead of the rows, from the log of the rows' own Raft group. The rules rest on that:
+//
+//  1. A relay imports a partition only while its catalog lists it among the Importers. So once a group has
+//     logged that a relay is leaving, the relay imports none of that group's later versions. The group's version
+//     at that time is recorded as a Floor, and only then does the relay leave the list.
+//  2. A new relay becomes an importer only once an old importer of the same partition has confirmed that it knows
+//     of it. That relay cannot forget: every group had logged the news before, and after a
+//     restart a relay vouches for nothing until it has heard from the group again.
+//  3. If no old importer confirms, the new one waits out the staleness bound instead. Whoever
+//     has still not heard of it by then has a frontier that is older than the bound.
+//  4. A restarted host needs to have caught up with All of its catalog's holders, joining and leaving ones too.
+//     Its frontier must have reached the Floor, and be within the bound. Package serving checks that.
+//
+// In (a), the Floor is at least 9. In (b), A or B has told the host of C and D, or else its frontier is too old.
+// In general, take the first relay that became an importer unknown to the host. The one that
+// confirmed it was an importer before, so the host knows that one, has caught up with it, and has been told.
+//
+// None of this needs the origin once a change is over, so a host can still restart in a region that is
+// cut off. And a host that cannot meet rule 4 is restored like any relay, when its frontier passes its start.
+
+// Evidence is what the origin knows when it considers a step.
+type Evidence struct {
+	Shape partition.Shape
+	// Groups has what each Raft group has logged. It is nil if that is not known of them all.
+	Groups []Logged
+	// Reports has the last report of each relay that has made one, by name.
+	Reports map[string]Report
+	// BoundPassed says that the present stage has lasted for longer than any host's staleness bound.
+	BoundPassed bool
+}
+
+// Logged says that a Raft group had logged a revision of the catalog before it issued any version above Version.
+type Logged struct {
+	Revision uint64
+	Version  row.Version
+}
+
+// Report is what a relay has told the origin.
+type Report struct {
+	// Revision is that of its catalog.
+	Revision uint64
+	// Ready lists the partitions of which it has a restored and fresh copy.
+	Ready []partition.ID
+	// Current says that its reports are still arriving. Steady says that they
+	// have been for so long that any other relay of the region would have been heard too.
+	Current, Steady bool
+}
+
+func (r Report) ready(p partition.ID) bool { return r.Current && slices.Contains(r.Ready, p) }
+
+// Advance returns the membership after at most one step toward a list. The step is to be recorded under the given revision.
+func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Membership {
+	// Addresses, and whether a relay serves, bear on no promise.
+	m.Relays, m.Other = m.Relays.updatedFrom(wanted), m.Other.updatedFrom(wanted)
+	enter := func(stage Stage, relays, other List) Membership {
+		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, Floors: m.Floors}}
+	}
+	onCourse := slices.Equal(wanted, m.Goal())
+	switch {
+	case m.Stage == Leaving:
+		if evidence.allLogged(m.Since) && (!onCourse || m.handedOver(evidence)) {
+			m.Floors = evidence.floors()
+			return enter(Settled, m.Relays, nil)
+		}
+	case !onCourse && slices.Equal(wanted, m.Relays): // called off before any new relay could import
+		return enter(Settled, m.Relays, nil)
+	case !onCourse:
+		return enter(Announced, m.Relays, wanted)
+	case m.Stage == Announced && evidence.allLogged(m.Since):
+		return enter(Joining, m.Relays, m.Other)
+	case m.Stage == Joining && m.Awaited(evidence).none():
+		return enter(Leaving, m.Other, m.Relays)
+	}
+	return m
+}
+
+// updatedFrom returns the list with all but each relay's shard taken from a newer one.
+func (l List) updatedFrom(newer List) List {
+	updated := slices.Clone(l)
+	for i, relay := range updated {
+		if at := newer.Index(relay.Name); at >= 0 {
+			updated[i] = newer[at]
+			updated[i].Shard = relay.Shard
+		}
+	}
+	return updated
+}
+
+func (e Evidence) allLogged(revision uint64) bool {
+	return e.Groups != nil && !slices.ContainsFunc(e.Groups, func(group Logged) bool { return group.Revision < revision })
+}
+
+func (e Evidence) floors() []row.Version {
+	floors := make([]row.Version, len(e.Groups))
+	for i, group := range e.Groups {
+		floors[i] = group.Version
+	}
+	return floors
+}
+
+// Awaited names the relays for which the Joining stage is waiting.
+type Awaited struct {
+	// Unready are new relays that are not running, or have not caught up.
+	Unready List
+	// Unconfirmed are old relays, one of which must confirm that it knows of the new.
+	Unconfirmed List
+}
+
+func (a Awaited) none() bool { return len(a.Unready) == 0 && len(a.Unconfirmed) == 0 }
+
+// Awaited returns what keeps the new list from importing. The stage must be Joining.
+func (m Membership) Awaited(evidence Evidence) Awaited {
+	var awaited Awaited
+	before, after := m.Relays.Holders(evidence.Shape), m.Other.Holders(evidence.Shape)
+	for _, p := range partition.All(evidence.Shape.Partitions) {
+		confirmed := evidence.any(before[p], func(r Report) bool { return r.Revision >= m.Since })
+		if len(after[p].Without(before[p])) > 0 && !confirmed && !evidence.BoundPassed {
+			awaited.Unconfirmed = awaited.Unconfirmed.With(before[p])
+		}
+		awaited.Unready = awaited.Unready.With(evidence.unready(p, before[p], after[p]))
+	}
+	return awaited
+}
+
+// unready returns the relays that should catch up with a partition before it is
+// handed over. No promise rests on this: it spares lookups an outage, and the link a second load.
+func (e Evidence) unready(p partition.ID, before, after List) List {
+	newcomers := after.Without(before)
+	if len(newcomers) == 0 && len(before) == len(after) {
+		return nil
+	}
+	// With the old relays gone there is nobody to copy from, and the new ones must import to catch up.
+	if !e.any(before, func(r Report) bool { return r.Current }) && e.any(after, func(r Report) bool { return r.Steady }) {
+		return nil
+	}
+	if !e.any(after, func(r Report) bool { return r.ready(p) }) {
+		return after
+	}
+	return slices.DeleteFunc(newcomers, func(relay Relay) bool { return e.Reports[relay.Name].ready(p) })
+}
+
+// handedOver reports whether the region would lose nothing by the old relays' going. The stage must be Leaving.
+func (m Membership) handedOver(evidence Evidence) bool {
+	before, after := m.Other.Holders(evidence.Shape), m.Relays.Holders(evidence.Shape)
+	for _, p := range partition.All(evidence.Shape.Partitions) {
+		inCharge := evidence.any(after[p], func(r Report) bool { return r.Revision >= m.Since && r.ready(p) })
+		if !inCharge && evidence.any(before[p].Without(after[p]), func(r Report) bool { return r.Current }) {
+			return false
+		}
+	}
+	return true
+}
+
+// any reports whether the last report of one of some relays passes a test. One that has never reported has the zero Report.
+func (e Evidence) any(relays List, test func(Report) bool) bool {
+	return slices.ContainsFunc(relays, func(relay Relay) bool { return test(e.Reports[relay.Name]) })
+}

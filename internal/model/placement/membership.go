@@ -1,0 +1,105 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Stage is how far a change of a region's relays has come. The origin records each step; see [Membership.Advance].
+//
+//	Settled ──► Announced ──► Joining ──► Leaving ──► Settled
+//	            └─ the old list imports ─┘└─ the new list imports ─┘
+type Stage uint8
+
+// The stages of a change.
+const (
+	// Settled is a region with one list of relays.
+	Settled Stage = iota
+	// Announced has a new list beside the old. It lasts until every Raft group has logged that.
+	Announced
+	// Joining lasts until the new relays have copied their rows from the old, and the old know of them.
+	Joining
+	// Leaving has the new list import. The old relays still pass on what they have.
+	Leaving
+)
+
+// Membership is what the origin has recorded of one region's relays. It is never changed once shared.
+type Membership struct {
+	// Relays are those that may import.
+	Relays List
+	Change
+}
+
+// Change is the rest of a Membership. It is zero for a region whose relays have never changed.
+type Change struct {
+	Stage Stage `json:",omitzero"`
+	// Other is the list that may not import: the new one until the stage is Leaving, and then the old.
+	Other List `json:",omitzero"`
+	// Since is the revision of the catalog at which the stage began.
+	Since uint64 `json:",omitzero"`
+	// Floors has a version for each Raft group. No relay that has left ever imported a row above it.
+	Floors []row.Version `json:",omitzero"`
+}
+
+// Equal reports whether two changes are the same in every way.
+func (c Change) Equal(other Change) bool {
+	return c.Stage == other.Stage && c.Since == other.Since && slices.Equal(c.Other, other.Other) && slices.Equal(c.Floors, other.Floors)
+}
+
+// Goal returns the list that will remain when the change is over.
+func (m Membership) Goal() List {
+	if m.Stage == Announced || m.Stage == Joining {
+		return m.Other
+	}
+	return m.Relays
+}
+
+// Everyone returns the relays of both lists, each once, and first those that may import.
+func (m Membership) Everyone() List { return m.Relays.With(m.Other) }
+
+// WithAddressesOf returns the membership with the addresses of another list, where that has the relay.
+// A node prefers those in its own file, which may be ones that work only from where it is.
+func (m Membership) WithAddressesOf(preferred List) Membership {
+	m.Relays, m.Other = slices.Clone(m.Relays), slices.Clone(m.Other)
+	for _, list := range []List{m.Relays, m.Other} {
+		for i, relay := range list {
+			if at := preferred.Index(relay.Name); at >= 0 {
+				list[i].Address = preferred[at].Address
+			}
+		}
+	}
+	return m
+}
+
+// With returns the list, followed by those of some other relays that it lacks.
+func (l List) With(others List) List { return slices.Concat(l, others.Without(l)) }
+
+// Without returns the relays of the list that another does not name.
+func (l List) Without(others List) List {
+	return slices.DeleteFunc(slices.Clone(l), func(relay Relay) bool { return others.Has(relay.Name) })
+}
+
+// Holders is a region's relays of one partition.
+type Holders struct {
+	// Importers may bring the partition into the region. The first is preferred.
+	Importers []string
+	// All has the importers, and then the relays that are joining or leaving.
+	All []string
+	// Floor is a version above which no relay that has left ever imported a row of the partition.
+	Floor row.Version
+}
+
+// Holders returns the relays of each partition.
+func (m Membership) Holders(shape partition.Shape) []Holders {
+	importers, others := m.Relays.Holders(shape), m.Other.Holders(shape)
+	holders := make([]Holders, shape.Partitions)
+	for _, p := range partition.All(shape.Partitions) {
+		holders[p] = Holders{Importers: importers[p].Names(), All: importers[p].With(others[p]).Names()}
+		if group := p.Group(shape.Groups); group < len(m.Floors) {
+			holders[p].Floor = m.Floors[group]
+		}
+	}
+	return holders
+}

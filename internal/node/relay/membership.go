@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/network/link"
+	"github.com/larkfeed/freshet/internal/node/config"
+)
+
+// partitionsToHold returns what the relay's file gives it, and what either recorded list does.
+// It reports false if none of those has the relay.
+func (r *relay) partitionsToHold(cluster *config.Config, membership placement.Membership) ([]partition.ID, bool) {
+	lists := []placement.List{membership.Relays, membership.Other}
+	if _, region, err := cluster.Relay(r.self.Name); err == nil {
+		lists = append(lists, region.Relays)
+	}
+	var held []partition.ID
+	for _, list := range lists {
+		held = append(held, list.Held(cluster.Shape(), r.self.Name)...)
+	}
+	listed := len(held) > 0
+	if r.self.Serves { // whatever the lists have come to say, until it restarts
+		held = append(held, r.self.Shard.Partitions(cluster.Partitions)...)
+	}
+	slices.Sort(held)
+	return slices.Compact(held), listed
+}
+
+// peers lists whom the relay dials: every origin node, and the relays of its own and linked regions.
+//
+// Of two listed relays, the one with the lower name dials. Nobody dials a relay that is
+// not listed, so that one dials its region's, and stays fresh for as long as it is left running.
+func (r *relay) peers(cluster *config.Config) []link.Remote {
+	var peers []link.Remote
+	for _, node := range cluster.Origin.Nodes {
+		peers = append(peers, link.Remote{Name: node.Name, Site: cluster.Origin.Site, Address: node.Address})
+	}
+	_, _, err := cluster.Relay(r.self.Name)
+	listed, budgets := err == nil, cluster.Budgets(r.region)
+	for _, region := range cluster.Regions {
+		_, linked := budgets[region.Name]
+		local := region.Name == r.region
+		for _, other := range region.Relays {
+			if listed && (local || linked) && r.self.Name < other.Name || !listed && local {
+				peers = append(peers, link.Remote{Name: other.Name, Site: region.Name, Address: other.Address})
+			}
+		}
+	}
+	return peers
+}
+
+// outdated says whether the relay's own entry has changed in a way that takes a restart.
+func (r *relay) outdated(cluster *config.Config) error {
+	entry, _, err := cluster.Relay(r.self.Name)
+	switch {
+	case err != nil:
+		return nil // it is being removed, which status shows
+	case entry.Address != r.self.Address:
+		return fmt.Errorf("its file has moved it to %s: stop it, and start it there", entry.Address)
+	case entry.Serves != r.self.Serves || entry.Serves && entry.Shard != r.self.Shard:
+		return errServesOther
+	}
+	return nil
+}

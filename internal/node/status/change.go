@@ -1,0 +1,114 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+var (
+	relaysChanging = problem{"relays_changing", warning}
+	relayUnlisted  = problem{"relay_unlisted", warning}
+)
+
+// relayEvidence returns what the relays have last said, as a change of relays needs it.
+func relayEvidence(reports []*report.ReportResponse) map[string]placement.Report {
+	evidence := map[string]placement.Report{}
+	for name, said := range newestOf(reports, (*report.ReportResponse).GetSilentRelays) {
+		evidence[name] = placement.Report{Revision: said.CatalogRevision}
+	}
+	for name, said := range newestRelays(reports) {
+		current := placement.Report{Revision: said.CatalogRevision, Current: true, Steady: said.HeardFor >= inAgeUnits(staleReport)}
+		for i, ready := range said.Ready[:min(len(said.Ready), len(said.Partitions))] {
+			if ready {
+				current.Ready = append(current.Ready, partition.ID(said.Partitions[i]))
+			}
+		}
+		evidence[name] = current
+	}
+	return evidence
+}
+
+// warnOfChanges adds to a status how far each change of relays has come, and which relays may be stopped.
+func warnOfChanges(status *freshetv1.StatusResponse, cluster *config.Config, recorded *catalog.Catalog, reports []*report.ReportResponse) {
+	if recorded == nil {
+		return
+	}
+	_, reports = withoutForeign(reports)
+	m := &merger{cluster: cluster, relays: newestRelays(reports), status: status}
+	evidence := placement.Evidence{Shape: cluster.Shape(), Reports: relayEvidence(reports)}
+	unlisted := maps.Clone(m.relays)
+	for _, region := range cluster.RegionNames() {
+		membership := cluster.Membership(recorded, region)
+		for _, relay := range membership.Everyone() {
+			delete(unlisted, relay.Name)
+		}
+		if membership.Stage != placement.Settled {
+			m.warn(relaysChanging, region, "is changing its relays, so stop none yet: %s", m.describeChange(membership, evidence))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
+		m.warn(relayUnlisted, name, "is running, but is not one of its region's relays. If you removed it, it is now safe to stop. If it is new, add it to every origin node's file")
+	}
+	sortWarnings(status.Warnings)
+}
+
+func (m *merger) describeChange(membership placement.Membership, evidence placement.Evidence) string {
+	switch membership.Stage {
+	case placement.Announced:
+		return "every group of the origin must first record the new list"
+	case placement.Leaving:
+		return "the new list is taking over"
+	}
+	awaited := membership.Awaited(evidence)
+	switch {
+	case len(awaited.Unready) > 0:
+		return m.describeProgress(awaited.Unready[0].Name, membership.Relays) + andMore(len(awaited.Unready)-1)
+	case len(awaited.Unconfirmed) > 0:
+		return fmt.Sprintf("the new relays wait out the staleness bound, since the old have not confirmed the change (%s). "+
+			"To skip that, start an old one, or give a new relay the name of one that is gone for good", strings.Join(awaited.Unconfirmed.Names(), ", "))
+	}
+	return "the new list is about to take over"
+}
+
+// describeProgress compares a relay that is not ready with those that it copies from.
+func (m *merger) describeProgress(name string, old placement.List) string {
+	said := m.relays[name]
+	if said == nil {
+		return fmt.Sprintf("start %s, or take it out of the files", name)
+	}
+	most := map[uint32]uint64{}
+	for _, relay := range old {
+		for p, rows := range rowsByPartition(m.relays[relay.Name]) {
+			most[p] = max(most[p], rows)
+		}
+	}
+	var has, all uint64
+	for p, rows := range rowsByPartition(said) {
+		has, all = has+rows, all+max(rows, most[p])
+	}
+	return fmt.Sprintf("%s has %d of %d rows, and is not ready yet", name, has, all)
+}
+
+func rowsByPartition(said *report.Relay) map[uint32]uint64 {
+	rows := map[uint32]uint64{}
+	for i, p := range said.GetPartitions()[:min(len(said.GetPartitions()), len(said.GetRows()))] {
+		rows[p] = said.Rows[i]
+	}
+	return rows
+}
+
+func andMore(relays int) string {
+	if relays == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d more relays are awaited", relays)
+}
