@@ -28,6 +28,8 @@ type progressWatch struct {
 	// ackedAt is the last reading that found a new acknowledgement or nothing in flight,
 	// and heardAt the last that found new bytes from the far end.
 	ackedAt, heardAt time.Duration
+	// held is for [Flow.Held].
+	held time.Duration
 }
 
 // TakeProgress returns what the flow has achieved since the last call.
@@ -35,6 +37,12 @@ func (f *Flow) TakeProgress() Progress {
 	progress := f.watch.Progress
 	f.watch.Progress = Progress{}
 	return progress
+}
+
+// Held returns for how long in all the flow has waited for its budget, while the network
+// would have taken more, and about how many bytes of that budget it has spent on retransmissions.
+func (f *Flow) Held() (held time.Duration, resentBytes int64) {
+	return f.watch.held, int64(f.meter.last.Resent) * int64(f.meter.segment())
 }
 
 // noteProgress must see the counters before the meter does. It takes the flow
@@ -59,6 +67,9 @@ func (f *Flow) noteProgress(counters Counters) {
 
 	_, cost := f.nextTurn()
 	stalled := f.stalled(cost) || now-min(watch.ackedAt, watch.heardAt) > quietLimit
+	if f.waiting && !f.stalled(cost) && now-watch.ackedAt <= quietLimit {
+		watch.held += elapsed
+	}
 	if stalled {
 		watch.Stalled += elapsed
 	}

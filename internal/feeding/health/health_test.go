@@ -242,10 +242,10 @@ func TestRelaysThatAreAllPausedAreNotBlamed(t *testing.T) {
 func TestMeter(t *testing.T) {
 	for _, each := range []struct{ rate, frame, part float64 }{{1e6, 6000, 1}, {1e6, 6000, 0.4}, {1e6, 6000, 0}, {4000, 5000, 1}} {
 		meter, credit := NewMeter(0), 0.0
-		meter.Sent(1, each.rate)
+		meter.Sent(0, 1, each.rate)
 		for now := time.Duration(0); now < 20*time.Second; now += tick {
 			for credit += each.part * each.rate * tick.Seconds(); credit > 0; credit -= each.frame {
-				meter.Sent(int(each.frame), each.rate)
+				meter.Sent(now, int(each.frame), each.rate)
 			}
 			meter.Echoed(now)
 			meter.Waited(now)
@@ -257,9 +257,33 @@ func TestMeter(t *testing.T) {
 	}
 }
 
+func TestWaitingForTheBudgetIsNoFault(t *testing.T) {
+	// A frame leaves every 1.5 s, which is a third of the connection's fair part. Its ping is echoed just before the next but one.
+	const frameEvery = 30 * tick
+	for _, heldByBudget := range []bool{true, false} {
+		meter, failed := NewMeter(0), false
+		for now := time.Duration(0); now < 20*time.Second; now += tick {
+			if heldByBudget {
+				meter.Held(now, 0)
+			} else {
+				meter.Held(0, 0)
+			}
+			if now%frameEvery == 0 {
+				meter.Sent(now, 3000, 6000)
+				meter.Echoed(now - 2*frameEvery)
+			}
+			meter.Waited(now)
+			failed = failed || meter.Read(now).Share() < failingShare
+		}
+		if failed == heldByBudget {
+			t.Fatalf("held by the budget: %v; failed: %v", heldByBudget, failed)
+		}
+	}
+}
+
 func TestBytesThatAreNotTakenInDoNotCount(t *testing.T) {
 	meter := NewMeter(0)
-	meter.Sent(1e6, math.Inf(1))
+	meter.Sent(0, 1e6, math.Inf(1))
 	meter.Heard(3 * time.Second)
 	if reading := meter.Read(3 * time.Second); reading.Share() != 0 || reading.Silent {
 		t.Fatalf("%+v", reading)

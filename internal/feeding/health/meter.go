@@ -11,6 +11,10 @@ const (
 	// longestDelay allows for the wait for a ping and for its echo, half a second each, and a long round trip.
 	// It is half of the silence at which a connection breaks, so that one which keeps breaking is seen to be stalled first.
 	longestDelay = 2 * time.Second
+	// A frame's wait for the budget is remembered for about waitMemory. It is ignored if under shortestWait, and counts for longestWait at most.
+	waitMemory   = 10 * time.Second
+	shortestWait = 100 * time.Millisecond
+	longestWait  = 5 * time.Second
 )
 
 // Meter measures what gets through one connection.
@@ -19,6 +23,9 @@ const (
 // that is merely full the two are equal, however long the backlog. Bytes that the kernel accepts
 // have not arrived yet, so the meter also notes which ping the remote has last echoed. A ping waits
 // behind the rows, in the network and in the remote, so its echo shows that those were taken in.
+//
+// Time spent waiting for the budget is never held against a connection. On a thin link, whose turns are
+// whole packets, one may get well under its fair part for a while, and a single frame may take a second.
 type Meter struct {
 	opened time.Duration
 	// confirmed: the remote has taken in all that was sent up to this time.
@@ -32,35 +39,75 @@ type Meter struct {
 	lastFrame     float64
 	// rate is the bytes a second that the budget last allowed, or +Inf inside a site.
 	rate float64
+
+	// held and resent are the totals last given to Held, if told. The other two are their values at the last tick.
+	told                 bool
+	held, heldAtTick     time.Duration
+	resent, resentAtTick int64
+	// lost is a sum like sent, of the bytes that could have been sent while the budget was not what held them.
+	lost float64
+	// frameWait is the longest that a frame has lately waited for the budget, as of lastSent, when held was heldAtSent.
+	frameWait, lastSent, heldAtSent time.Duration
+	remoteFrameWait                 time.Duration
 }
 
 // NewMeter returns the meter of a connection that has just opened.
 func NewMeter(now time.Duration) Meter {
-	return Meter{opened: now, confirmed: now, heard: now, waitingSince: now, ticked: now}
+	return Meter{opened: now, confirmed: now, heard: now, waitingSince: now, ticked: now, lastSent: now}
 }
 
 // Sent counts a frame, which was made when the budget allowed the connection so many bytes a second.
-func (m *Meter) Sent(bytes int, rate float64) {
+func (m *Meter) Sent(now time.Duration, bytes int, rate float64) {
 	m.sent += float64(bytes)
 	m.lastFrame, m.rate = float64(bytes), rate
+	if m.told {
+		m.frameWait = m.recentWait(now)
+		m.lastSent, m.heldAtSent = now, m.held
+	}
 }
+
+// Held gives the total time for which the connection has waited for its budget alone, and the total bytes that it has retransmitted.
+func (m *Meter) Held(held time.Duration, resentBytes int64) {
+	m.told, m.held, m.resent = true, held, resentBytes
+}
+
+func (m *Meter) recentWait(now time.Duration) time.Duration {
+	remembered := float64(m.frameWait) * math.Exp(-float64(max(now-m.lastSent, 0))/float64(waitMemory))
+	return min(max(time.Duration(remembered), m.held-m.heldAtSent), longestWait)
+}
+
+// FrameWait returns how long frames have lately waited for the budget, or zero if that is too little to matter.
+func (m *Meter) FrameWait(now time.Duration) time.Duration {
+	if wait := m.recentWait(now); wait >= shortestWait {
+		return wait
+	}
+	return 0
+}
+
+// SetRemoteFrameWait takes the remote's FrameWait, which delays its echoes.
+func (m *Meter) SetRemoteFrameWait(wait time.Duration) { m.remoteFrameWait = min(wait, longestWait) }
 
 // Drained says that no rows are waiting for the connection.
 func (m *Meter) Drained(now time.Duration) {
 	m.waitingSince, m.ticked = now, now
-	m.sent, m.allowed = 0, 0
+	m.sent, m.allowed, m.lost = 0, 0, 0
+	m.heldAtTick, m.resentAtTick = m.held, m.resent
 }
 
 // Waited says that rows are waiting. Call it, or Drained, many times a second.
 func (m *Meter) Waited(now time.Duration) {
 	elapsed := max(now-m.ticked, 0)
 	kept := math.Exp(-float64(elapsed) / float64(window))
-	m.ticked = now
 	m.sent *= kept
 	m.allowed *= kept
+	m.lost *= kept
 	if !math.IsInf(m.rate, 1) {
 		m.allowed += m.rate * (1 - kept) * window.Seconds()
+		notHeld := elapsed - (m.held - m.heldAtTick)
+		m.lost += m.rate*notHeld.Seconds() + float64(m.resent-m.resentAtTick)
 	}
+	m.ticked = now
+	m.heldAtTick, m.resentAtTick = m.held, m.resent
 }
 
 // Heard says that a frame has come.
@@ -71,10 +118,12 @@ func (m *Meter) Echoed(pingSent time.Duration) { m.confirmed = max(m.confirmed, 
 
 // Read returns the connection's state.
 func (m *Meter) Read(now time.Duration) Reading {
+	// A ping waits for the frame before it, and then for its own. So does its echo.
+	budgetDelay := 2 * (m.FrameWait(now) + m.remoteFrameWait)
 	reading := Reading{
 		New:        now-m.opened < longestDelay,
-		Silent:     now-m.heard > longestDelay,
-		Stalled:    now-m.confirmed > longestDelay,
+		Silent:     now-m.heard > longestDelay+m.remoteFrameWait,
+		Stalled:    now-m.confirmed > longestDelay+budgetDelay,
 		Backlogged: m.ticked-m.waitingSince >= window,
 	}
 	if reading.Backlogged {
@@ -83,6 +132,9 @@ func (m *Meter) Read(now time.Duration) Reading {
 		// On a thin link a single frame takes much of a window. Not having sent the next one yet is no shortfall.
 		if m.sent < m.allowed && m.lastFrame > m.allowed/10 {
 			reading.Sent = min(m.sent+m.lastFrame/2, m.allowed)
+		}
+		if m.told {
+			reading.Allowed = min(m.allowed, reading.Sent+max(m.lost, 0))
 		}
 	}
 	return reading

@@ -160,6 +160,7 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 		return
 	}
 	c.remoteBacklogged = frame.Backlogged
+	c.meter.SetRemoteFrameWait(time.Duration(frame.HeldMs) * time.Millisecond)
 	c.ping = frame.Ping
 	c.pingArrived = now
 	for _, stream := range c.streams {

@@ -35,6 +35,13 @@ func (c *Conn) Gauges(now time.Duration) Gauges {
 	}
 }
 
+// SetHeld gives the meter the connection's totals; see health.Meter.Held. It takes no lock but the connection's.
+func (c *Conn) SetHeld(held time.Duration, resentBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meter.Held(held, resentBytes)
+}
+
 // SetPadding loads the connection, to show what it can carry. Between sites it then uses as much of the
 // budget as so many backlogged streams would. Inside a site it sends a few large packets with each ping. Zero ends that.
 func (c *Conn) SetPadding(streams int) {
@@ -67,7 +74,7 @@ func (c *Conn) endFrame(now time.Duration, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.inFrame = false
-	c.meter.Sent(bytes, c.rate)
+	c.meter.Sent(now, bytes, c.rate)
 	if !c.hasWork() {
 		c.meter.Drained(now)
 	}

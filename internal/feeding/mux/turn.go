@@ -114,6 +114,7 @@ func (c *Conn) beginFrame(turn *Turn, bytesPerSecond float64) *wire.Frame {
 	if turn.Now >= c.nextPing {
 		frame.Ping = c.PingAt(turn.Now)
 		frame.Echo = c.ping
+		frame.HeldMs = uint32(c.meter.FrameWait(turn.Now).Milliseconds())
 		frame.Backlogged = math.IsInf(bytesPerSecond, 1) && c.meter.Read(turn.Now).Backlogged
 		c.nextPing = turn.Now + PingEvery(c.options.Target)
 	}

@@ -49,6 +49,8 @@ type Frame struct {
 	Health *Health `protobuf:"bytes,120,opt,name=health,proto3" json:"health,omitempty"`
 	// Set with a ping, inside a site: rows have long been waiting for this connection.
 	Backlogged bool `protobuf:"varint,121,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// Set with a ping, if it is long: how many milliseconds the sender's frames have lately waited for its budget.
+	HeldMs uint32 `protobuf:"varint,123,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// Ignored. It loads a connection, to show what that can carry.
 	Padding       []byte `protobuf:"bytes,122,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -160,6 +162,13 @@ func (x *Frame) GetBacklogged() bool {
 		return x.Backlogged
 	}
 	return false
+}
+
+func (x *Frame) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
 }
 
 func (x *Frame) GetPadding() []byte {
@@ -2790,7 +2799,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\x94\x03\n" +
+	"wire.proto\x12\ffreshet.wire\"\xad\x03\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -2804,7 +2813,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x06health\x18x \x01(\v2\x14.freshet.wire.HealthR\x06health\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18y \x01(\bR\n" +
-	"backlogged\x12\x18\n" +
+	"backlogged\x12\x17\n" +
+	"\aheld_ms\x18{ \x01(\rR\x06heldMs\x12\x18\n" +
 	"\apadding\x18z \x01(\fR\apadding\"\xc3\x01\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +

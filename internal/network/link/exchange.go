@@ -49,6 +49,7 @@ type peer interface {
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
 	RestUntil() time.Duration
 	Weight() int
+	SetHeld(held time.Duration, resentBytes int64)
 	Close()
 }
 

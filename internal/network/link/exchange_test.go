@@ -79,6 +79,8 @@ func (p *talk) Receive(_ time.Duration, frame []byte) error {
 
 func (p *talk) RestUntil() time.Duration { return 0 }
 
+func (p *talk) SetHeld(time.Duration, int64) {}
+
 func (p *talk) Weight() int {
 	if p.backlog {
 		return 4

@@ -73,7 +73,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 
 	socket.cipher.endGreeting()
 	if socket.lane != nil {
-		socket.lane.identify(remote)
+		socket.lane.identify(remote, s.peer)
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send()) })

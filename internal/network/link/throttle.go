@@ -26,6 +26,8 @@ type lane struct {
 	turns    chan budget.Turn       // holds the one turn that was asked for
 	counters func() budget.Counters // nil until connected; guarded by throttle.mu
 	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
+	// tell, unless nil, is given budget.Flow.Held at each step. It is guarded by throttle.mu.
+	tell func(held time.Duration, resentBytes int64)
 }
 
 func newThrottle() *throttle {
@@ -54,6 +56,9 @@ func (t *throttle) run(ctx context.Context) {
 func (t *throttle) step(now time.Duration, _ *budget.Gate) {
 	for _, lane := range t.lanes {
 		lane.observe()
+		if lane.tell != nil {
+			lane.tell(lane.flow.Held())
+		}
 	}
 	t.deal(now)
 }
@@ -93,8 +98,11 @@ func (l *lane) watch(counters func() budget.Counters) {
 	})
 }
 
-func (l *lane) identify(remote replica.Identity) {
-	l.throttle.with(func(time.Duration, *budget.Gate) { l.remote = remote })
+func (l *lane) identify(remote replica.Identity, peer peer) {
+	l.throttle.with(func(time.Duration, *budget.Gate) {
+		l.remote = remote
+		l.tell = peer.SetHeld
+	})
 }
 
 func (l *lane) ask(weight int) <-chan budget.Turn {
