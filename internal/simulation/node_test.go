@@ -27,6 +27,9 @@ type node struct {
 
 	paused bool
 	disk   *disk.Memory
+	// cache is set if the node usesCache, and stopping while that saves for a clean stop.
+	cache    *checkpoint.Cache
+	stopping bool
 	// images is copies of the disk from earlier times.
 	images []*disk.Memory
 	// A node's clock starts anywhere, and runs a little fast or slow.
@@ -78,6 +81,10 @@ func (w *world) start(n *node) {
 		n.serving = serving.NewHost(serving.HostOptions{Options: options, Relays: relays})
 		n.replica = n.serving.Node
 	}
+	if w.usesCache(n) {
+		w.openCache(n)
+		return
+	}
 	for _, p := range partition.All(partitions) {
 		n.replica.Hold(w.clock(n), p)
 		held := n.image(p)
@@ -119,7 +126,9 @@ func (n *node) image(p partition.ID) imager {
 func fileOf(p partition.ID) string { return fmt.Sprint("partition-", p) }
 
 func (w *world) maybeSave(n *node) {
-	if w.chance(0.01) {
+	if w.usesCache(n) {
+		w.tendCache(n)
+	} else if w.chance(0.01) {
 		w.save(n, partition.ID(w.random.IntN(partitions)))
 	}
 }

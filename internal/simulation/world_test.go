@@ -38,6 +38,8 @@ type world struct {
 	auditEvery time.Duration
 	// faultChance is that of a new fault at each step.
 	faultChance float64
+	// caches says that relays and hosts use their disks as real ones do; see cache_test.go.
+	caches bool
 
 	network
 	origin

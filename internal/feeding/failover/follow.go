@@ -19,11 +19,11 @@ type Source struct {
 // so they stand by. In any doubt the host takes from them too, and it leaves them only once it has caught
 // up with the importer. So a wrong guess costs work, and never rows.
 //
-// Until it is restored, a host needs the word of every relay that may have fed it.
-func Follow(relays []Source, restored bool) []bool {
+// oneIsEnough is false while the host needs the word of every relay that may have fed it, in order to be restored.
+func Follow(relays []Source, oneIsEnough bool) []bool {
 	delivers := func(relay Source) bool { return relay.Imports && relay.Session == CaughtUp && !relay.Silent }
-	slowly := restored && slices.ContainsFunc(relays, delivers)
-	well := restored && slices.ContainsFunc(relays, func(relay Source) bool { return delivers(relay) && !relay.Failing })
+	slowly := oneIsEnough && slices.ContainsFunc(relays, delivers)
+	well := oneIsEnough && slices.ContainsFunc(relays, func(relay Source) bool { return delivers(relay) && !relay.Failing })
 
 	follow := make([]bool, len(relays))
 	for i, relay := range relays {

@@ -36,6 +36,8 @@ type comparison struct {
 	// unseen is the newest of the waiting rows whose old value an audit could
 	// not check, having no base. The audit is over only when they have been replaced.
 	unseen row.Version
+	// fill is nil unless rows are sent ahead of the digests; see fill.go.
+	fill *fill
 }
 
 // stretch is consecutive ranges of one table: prefixes from next, below end.
@@ -43,7 +45,11 @@ type stretch struct {
 	table     *rowset.Table
 	bits      int
 	next, end uint64
+	// unfilled is how many ranges at the end a fill has yet to finish.
+	unfilled uint64
 }
+
+func (s *stretch) askable() bool { return s.next < s.end-s.unfilled }
 
 func newComparison(rows *rowset.Set, within scope) *comparison {
 	c := &comparison{scope: within}
@@ -56,7 +62,9 @@ func newComparison(rows *rowset.Set, within scope) *comparison {
 
 func (c *comparison) done() bool { return len(c.todo) == 0 && len(c.unanswered) == 0 }
 
-func (c *comparison) canAsk() bool { return len(c.todo) > 0 && len(c.unanswered) < maxUnanswered }
+func (c *comparison) canAsk() bool {
+	return len(c.todo) > 0 && len(c.unanswered) < maxUnanswered && c.todo[len(c.todo)-1].askable()
+}
 
 // ask returns the digests of the next ranges.
 func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
@@ -72,7 +80,7 @@ func (c *comparison) ask(f *Feed, pace Pace) *wire.Digests {
 	limit := min(maxRanges, max(1, rows/(1+table.Len()>>bits)))
 	for len(c.todo) > 0 && len(digests.Sums) < limit {
 		top := &c.todo[len(c.todo)-1]
-		if top.table != table || top.bits != bits {
+		if top.table != table || top.bits != bits || !top.askable() {
 			break
 		}
 		// A later answer's ranges lie on top of an earlier one's, and the listing must come back in order of key.

@@ -68,7 +68,7 @@ func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > len(f.lay
 // chooseForwarding begins a run of forwarding, if the receiver has caught up.
 func (s *Sender) chooseForwarding(now time.Duration) {
 	f := s.feed
-	if s.forwarding == catchingUp && !f.lacksRows() && s.state != Checking && now >= s.retryAt {
+	if s.forwarding == catchingUp && !f.lacksRows() && s.state != Checking && !s.opening.filling() && now >= s.retryAt {
 		log := &f.partition.log
 		s.forwarding = forwarding
 		s.cursor = cursor{began: log.end(), beganAt: now, unacknowledged: log.end(), next: log.end()}

@@ -33,6 +33,8 @@ type Partition struct {
 	bases       bases
 	feeds       []*Feed
 	log         blockLog
+	// redo is nil unless changes are being gathered for the disk.
+	redo *redo
 }
 
 // NewPartition wraps a set of rows. What its feeds keep is charged to memory.
@@ -190,6 +192,7 @@ func (p *Partition) DiscardDamaged() int {
 		}
 	})
 	p.Mended += rows
+	p.StopRedo() // the frontier has gone back, which a log cannot say
 	return rows
 }
 
@@ -198,6 +201,7 @@ func (p *Partition) Close() {
 	for _, feed := range slices.Clone(p.feeds) {
 		feed.Close()
 	}
+	p.StopRedo()
 	p.bases.close()
 	p.account.set(0, 0)
 	p.account.memory.partitions.Add(-1)

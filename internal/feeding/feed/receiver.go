@@ -186,7 +186,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 	// Merging hides history: a row's first change since our frontier may be that old.
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
 	arrival.block = p.beginLogging(table, block, len(rows), context.Back)
-	slots := r.finder.slotsOf(table, rows)
+	slots, changed := r.finder.slotsOf(table, rows), p.Changed
 	for first := 0; first < len(rows); first += prefetch.Batch {
 		end := min(first+prefetch.Batch, len(rows))
 		p.prefetchMerges(table, slots[first:end])
@@ -198,6 +198,9 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 		}
 	}
 	p.finishLogging(context.Now, arrival.block, len(rows))
+	if mend == nil {
+		p.gatherRedo(table, rows, block, p.Changed-changed)
+	}
 }
 
 func (r *Receiver) advance(context Context, progress *wire.Progress) error {

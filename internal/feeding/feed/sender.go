@@ -85,6 +85,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
+	f.sender.grantFill(request)
 	if hasher := f.awaitChecks(request, start); hasher != nil {
 		f.sender.becomeChecking(hasher)
 	} else {
@@ -203,6 +204,9 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	if s.hasBlocksToSend() {
 		return out
 	}
+	if s.state == Comparing && s.opening.needsFill() {
+		out = s.appendFill(now, pace, scratch, out)
+	}
 	if s.state == Comparing && s.opening.canAsk() {
 		out = append(out, &wire.Message{Body: &wire.Message_Digests{Digests: s.opening.ask(s.feed, pace)}})
 	}
@@ -218,7 +222,7 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 }
 
 // holdsBack reports whether rows must wait for the opening comparison.
-func (s *Sender) holdsBack() bool { return s.Comparing() && !s.feed.eager }
+func (s *Sender) holdsBack() bool { return s.Comparing() && !s.feed.eager || s.opening.filling() }
 
 // Progress returns the message that moves the receiver's frontier and dates
 // it, or nil if none can be sent yet. Its marks count back from the arrival

@@ -28,7 +28,8 @@ const (
 	// the sender to vouch for them, so that they need not cross the link (vouch.go). Most sessions have none.
 	Checking
 	// Comparing is a session whose sender is finding out, by digests, which rows the receiver lacks (compare.go).
-	// Until it knows, it can promise nothing, so the receiver's frontier stands still.
+	// Until it knows, it can promise nothing, so the receiver's frontier stands still. A receiver that has just
+	// started is sent its missing rows meanwhile, each range of keys ahead of its digests (fill.go).
 	Comparing
 	// Streaming is a session whose sender knows what the receiver lacks, and is sending it.
 	// Each Progress now moves the receiver's frontier, or renews the proof of its age.

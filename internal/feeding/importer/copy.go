@@ -44,9 +44,23 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.reportLookups(now)
 	c.recallLookups(now)
 	c.offerOnward(now, next)
-	if in := c.RemoteInbound(); in != nil {
-		in.Hurry(now, c.awaited)
+	c.hurry(now)
+}
+
+// hurry asks the site that we import from for all that a waiting host needs.
+//
+// A host asks for that once it has caught up with its relays. But while none of those is restored, as after a
+// loss of power, every host that has started will have to ask, and filling them may take minutes. So the relay asks at once.
+func (c *relayCopy) hurry(now time.Duration) {
+	in := c.RemoteInbound()
+	if in == nil {
+		return
 	}
+	fellowRestored := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Peer.Local() && in.Receiver.Restored })
+	if !c.Restored() && !fellowRestored {
+		c.awaited = max(c.awaited, c.Started())
+	}
+	in.Hurry(now, c.awaited)
 }
 
 // subscribe asks another relay, or an origin node, for this partition.

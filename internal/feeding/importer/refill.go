@@ -162,6 +162,7 @@ func (r *refill) beginFetch(now time.Duration) bool {
 	f.rows.Rows.Advance(f.above)
 	receiver, request := f.rows.Subscribe()
 	request.CanCheck = false
+	f.rows.AskForFill(request)
 	f.receiver = receiver
 	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)
 	f.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})

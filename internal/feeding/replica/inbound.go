@@ -64,6 +64,10 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	} else {
 		c.Partition.AddHints(now, request)
 	}
+	// A copy that is not restored may lack much. Only one sender is asked to stream that, or it would come twice.
+	if peer.Local() && !c.Policy.Restored() && len(c.Inbound) == 0 {
+		c.Partition.AskForFill(request)
+	}
 	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver}
 	if prepare != nil {
 		prepare(in, request)

@@ -36,6 +36,7 @@ type HostOptions struct {
 // NewHost returns a plain host, which takes rows only from its region's relays. It holds no partition yet.
 func NewHost(options HostOptions) *Node {
 	var n *Node
+	fills := filler{busyAt: map[string]time.Duration{}}
 	n = NewNode(options.Options, replica.Hooks{
 		NewPolicy: func(now time.Duration, base *replica.Copy) replica.Policy {
 			return &hostCopy{Copy: NewCopy(now, base, options.Relays(base.ID))}
@@ -47,6 +48,7 @@ func NewHost(options HostOptions) *Node {
 			return replica.Upstream
 		},
 		AfterTick: func(now time.Duration) {
+			fills.tick(now, n)
 			for base := range n.Copies {
 				base.Policy.(*hostCopy).reportSamples(now)
 			}
@@ -60,6 +62,7 @@ func NewHost(options HostOptions) *Node {
 // hostCopy is a plain host's replica.Policy.
 type hostCopy struct {
 	*Copy
+	fill copyFill
 	// caughtUpWith names the restored relays that the copy has caught up with since it started.
 	caughtUpWith []string
 	// blocked is whether the copy has all that its connected relays can give.
@@ -70,7 +73,9 @@ func (c *hostCopy) Tick(now time.Duration, peers []*replica.Peer, _ *replica.Off
 	c.Verify(now)
 	c.LeaveFormerHolders()
 	c.Node.WatchRelays(c.Holders().All)
-	c.followImporter(now, peers)
+	if c.tickFill(peers) {
+		c.followImporter(now, peers)
+	}
 	c.hurryIfBlocked(now)
 }
 
@@ -87,7 +92,10 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 			})
 		}
 	}
-	for i, follow := range failover.Follow(sources, c.Restored()) {
+	// The word of the others is of no use before the importer's. After a loss of power that takes
+	// minutes, in which rows from two relays would take up the cards that other hosts are being filled through.
+	needsAll := !c.Restored() && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.Restored })
+	for i, follow := range failover.Follow(sources, !needsAll) {
 		if follow {
 			c.Subscribe(now, relays[i], nil)
 		} else if in := c.InboundFrom(relays[i]); in != nil {

@@ -13,6 +13,6 @@ func registerMetrics(registry prometheus.Registerer, cache *checkpoint.Cache) {
 	}
 	counter("saves_total", "Checkpoints made durable.", func() uint64 { return cache.Totals().Saves })
 	counter("failures_total", "Checkpoints that could not be written.", func() uint64 { return cache.Totals().FailedSaves })
-	counter("written_bytes_total", "Bytes written to checkpoints.", func() uint64 { return cache.Totals().BytesWritten })
+	counter("written_bytes_total", "Bytes written to checkpoints and their logs.", func() uint64 { return cache.Totals().BytesWritten })
 	counter("discarded_total", "Damaged files found at the start.", func() uint64 { return cache.Totals().Discarded })
 }

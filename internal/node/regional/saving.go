@@ -3,6 +3,7 @@ package regional
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,9 @@ const (
 	// SaveAtStop suits a plain host, which its relays can fill after a crash.
 	SaveAtStop
 )
+
+// writeLogsEvery is how much of a relay's log is lost if only its process dies.
+const writeLogsEvery = 200 * time.Millisecond
 
 // A stopping node waits for its disk for stopGrace, and for as long as its rows take at slowestSave.
 const (
@@ -41,6 +45,9 @@ func (n *Node) load(ctx context.Context) {
 		})
 	}
 	if loads.Wait() == nil {
+		if n.options.Saving == SaveAlways {
+			n.Cache.ResumeLogs()
+		}
 		n.loaded.Store(true)
 		n.log.Info("loaded the disk", "partitions", len(n.held()), "took", clock.Now()-start)
 	}
@@ -53,6 +60,13 @@ func (n *Node) keepSaved(ctx context.Context) {
 		}
 		return
 	}
+	var logs sync.WaitGroup
+	defer logs.Wait()
+	logs.Go(func() {
+		for now := range clock.Ticks(ctx, writeLogsEvery) {
+			n.Cache.WriteLogs(now)
+		}
+	})
 	for ctx.Err() == nil {
 		n.adjustCopies(n.beginSaving)
 		if !n.Cache.SaveNext(clock.Now()) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,13 +26,14 @@ type Copy interface {
 	Saved(frontier row.Version)
 	Unsaved() (changedBytes, heldBytes int64)
 	Ready(now time.Duration) error
+	Logger
 }
 
 // Cache is the data folder of a relay or host, with a file for each partition.
 // No promise rests on it. So damage costs a refill from peers, and a disk that
 // cannot be written costs a warning, but neither stops the node.
 //
-// While it runs, a relay calls SaveNext, and a plain host calls Expire. Both call SaveAll as they stop.
+// While it runs, a relay calls SaveNext and WriteLogs, and a plain host calls Expire. Both call SaveAll as they stop.
 //
 // Loads may run together. Saves must run one at a time, after the loads.
 type Cache struct {
@@ -62,6 +64,9 @@ type file struct {
 	failure error
 	// expired says that Expire has removed the file.
 	expired bool
+	log     logging
+	// resume opens the log from where the load ended. It is nil if the copy is not just what the disk holds.
+	resume func() (*logWriter, error)
 }
 
 // Totals counts what a Cache has done.
@@ -148,11 +153,20 @@ func (c *Cache) sign() error {
 // Close unlocks the folder.
 func (c *Cache) Close() error { return c.lock.Close() }
 
-// Load fills a copy from its file, if there is a whole one, and keeps it saved from now on.
+// held lists the file of each partition that is held now.
+func (c *Cache) held() []*file {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.files), func(f *file) bool { return f == nil })
+}
+
+// Load fills a copy from its checkpoint, if there is a whole one, and from that checkpoint's log.
 func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	f := &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}}
 	err := ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		c.replay(now, f)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		c.discard(f.name, err)
 	}
 	c.mu.Lock()
@@ -172,15 +186,8 @@ func (c *Cache) discard(name string, cause error) {
 func (c *Cache) SaveNext(now time.Duration) bool {
 	var next *file
 	highest := 0.0
-	for _, f := range c.files {
-		if f == nil {
-			continue
-		}
-		changed, held := f.copy.Unsaved()
-		if f.failure != nil {
-			changed = max(held, 1) // the file is as good as missing
-		}
-		if urgency := f.urgency(now, c.target, changed, held, f.copy.Ready(now) == nil); urgency > highest {
+	for _, f := range c.held() {
+		if urgency := f.urgency(now, c.target, f.standing(now)); urgency > highest {
 			next, highest = f, urgency
 		}
 	}
@@ -188,8 +195,23 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 		return false
 	}
 	next.attempted(now)
-	c.save(next)
+	c.beginLog(now, next)
+	if c.save(next) {
+		c.commitLog(next)
+	} else {
+		c.abandonLog(next)
+	}
 	return true
+}
+
+func (f *file) standing(now time.Duration) standing {
+	s := standing{ready: f.copy.Ready(now) == nil}
+	s.changed, s.held = f.copy.Unsaved()
+	if f.failure != nil {
+		s.changed = max(s.held, 1) // the file is as good as missing
+	}
+	f.log.describe(&s)
+	return s
 }
 
 // Expire takes the place of SaveNext on a node that writes no rows as it runs. It removes the
@@ -201,13 +223,11 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 // checkpoint of the next stop will claim a frontier no lower than the present one.
 func (c *Cache) Expire(now time.Duration) {
 	_ = c.sign() // Trouble reports a failure
-	for _, f := range c.files {
-		if f == nil {
-			continue
-		}
+	for _, f := range c.held() {
 		f.copy.Saved(math.MaxUint64)
 		changed, held := f.copy.Unsaved()
 		if !f.expired && f.outdated(now, c.target, changed, held) {
+			c.removeLogs(f)
 			err := c.folder.Remove(f.name)
 			f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
 		}
@@ -217,20 +237,26 @@ func (c *Cache) Expire(now time.Duration) {
 // SaveAll saves every partition that has changed, for a clean stop.
 // If the node is killed meanwhile, each partition has its new file or the file that it had.
 func (c *Cache) SaveAll() {
-	for _, f := range c.files {
-		if f == nil {
+	// The logs come first, since that is quick, and then nothing is lost if the checkpoints are cut short.
+	for _, f := range c.held() {
+		c.finishLog(f)
+	}
+	for _, f := range c.held() {
+		changed, _ := f.copy.Unsaved()
+		if changed == 0 && f.failure == nil && !f.expired {
 			continue
 		}
-		if changed, _ := f.copy.Unsaved(); changed > 0 || f.failure != nil || f.expired {
-			c.save(f)
+		if c.save(f) {
+			c.removeLogs(f)
 		}
 	}
 }
 
-func (c *Cache) save(f *file) {
+// save reports whether the checkpoint was written.
+func (c *Cache) save(f *file) bool {
 	written, err := c.write(f)
 	if errors.Is(err, rowset.ErrDamaged) {
-		return // the disk is not at fault, and the copy is saved once it has repaired itself
+		return false // the disk is not at fault, and the copy is saved once it has repaired itself
 	}
 	if err != nil && f.failure == nil {
 		c.log.Error("cannot write a checkpoint; serving goes on from memory", "file", f.name, "error", err)
@@ -244,6 +270,7 @@ func (c *Cache) save(f *file) {
 	} else {
 		c.totals.FailedSaves++
 	}
+	return err == nil
 }
 
 func (c *Cache) write(f *file) (written uint64, err error) {

@@ -175,7 +175,7 @@ func TestWhenAPartitionIsDue(t *testing.T) {
 	} {
 		var s schedule
 		for _, m := range moments {
-			if due := s.urgency(m.at, target, m.changed, 100, m.ready) >= 1; due != m.due {
+			if due := s.urgency(m.at, target, standing{changed: m.changed, held: 100, ready: m.ready}) >= 1; due != m.due {
 				t.Errorf("%s: %+v: due is %v", name, m, due)
 			} else if due {
 				s.attempted(m.at)

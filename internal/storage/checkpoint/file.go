@@ -1,5 +1,6 @@
 // Package checkpoint keeps copies of partitions on disk, in files that are
-// checked as they are read and replaced whole.
+// checked as they are read and replaced whole. A relay also keeps a redo log
+// of the changes since each (logging.go).
 //
 // A file is a header and a chain of chunks, little-endian:
 //

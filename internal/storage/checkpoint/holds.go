@@ -12,16 +12,18 @@ import (
 func (c *Cache) Add(now time.Duration, p partition.ID, copy Copy) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.files[p] = &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}}
+	c.files[p] = &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}, log: logging{interrupted: true}}
 }
 
-// Remove stops saving a partition, and deletes its file.
+// Remove stops saving a partition, and deletes its files.
 func (c *Cache) Remove(p partition.ID) {
 	c.mu.Lock()
 	f := c.files[p]
 	c.files[p] = nil
 	c.mu.Unlock()
 	if f != nil {
+		c.finishLog(f)
+		c.removeLogs(f)
 		_ = c.folder.Remove(f.name) // only to free space
 	}
 }

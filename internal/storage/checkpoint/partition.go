@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -37,6 +38,15 @@ func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p parti
 		id = clusterid.Legacy
 	}
 	return readAs(id, load)
+}
+
+// ReplayPartition calls apply with each batch in the log of the file that ReadPartition reads. There may be no log.
+func ReplayPartition(folder disk.FS, p partition.ID, apply func(batch []byte) error) error {
+	_, err := replayLog(folder, fileName(p), apply)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func readFirstByte(r io.Reader) error {

@@ -2,19 +2,46 @@ package checkpoint
 
 import "time"
 
-// The feed is a relay's or host's log: a checkpoint only shortens the catch-up
-// after a restart, and lets tombstones go. So it is written seldom. Saving
-// once half the bytes have changed writes two bytes for each byte applied.
+// A checkpoint shortens the next start, and lets tombstones go. Beside a log it can be rare.
 const (
+	// loggedShare is how large a log grows, as a share of the rows. That writes three bytes for
+	// each byte logged: one in the log, and two in checkpoints. A start replays half as much on average.
+	loggedShare = 0.5
+	// leastLogBytes is the size below which a log is no reason for a checkpoint.
+	leastLogBytes = 1 << 20
+	// replayedShare limits the rows that a log changes, since a replay's time follows those, however cheaply they are coded.
+	replayedShare = 2
+	// changedShare takes the place of both while there is no log.
 	changedShare = 0.5
-	// targetsBetween is how many staleness targets a change stays unsaved at most.
+	// targetsBetween is how many staleness targets a change stays out of the checkpoint at most.
 	targetsBetween = 3
 	// restsPerTarget limits how often a small, busy partition is rewritten.
 	restsPerTarget = 10
-	// filledShare is how much must have changed, by the time a copy is first
+	// filledShare is how much must have changed, by the time a copy with no log is first
 	// ready, for it to be saved at once: a fill passes, and a restart does not.
 	filledShare = 0.1
 )
+
+// standing is what a schedule is told of a partition.
+type standing struct {
+	// changed is the bytes of rows that were written since the last checkpoint, and held is the size of all rows.
+	changed, held int64
+	ready         bool
+	// logging says that changes go to a log, of which logged is the size.
+	logging bool
+	logged  int64
+	// logInterrupted says that they would, if there were a new checkpoint.
+	logInterrupted bool
+}
+
+// outgrown reports whether so much has happened that a new checkpoint is worth its bytes.
+func (s standing) outgrown() bool {
+	held := float64(max(s.held, 1))
+	if !s.logging {
+		return float64(s.changed) >= changedShare*held
+	}
+	return float64(s.logged) >= max(loggedShare*held, leastLogBytes) || float64(s.changed) >= replayedShare*held
+}
 
 // schedule decides when one partition is saved.
 type schedule struct {
@@ -26,21 +53,24 @@ type schedule struct {
 }
 
 // urgency is 1 or more if the partition is due, and higher the longer it has been.
-func (s *schedule) urgency(now, target time.Duration, changed, held int64, ready bool) float64 {
-	share := float64(changed) / float64(max(held, 1))
-	if ready && !s.wasReady {
-		s.wasReady, s.filled = true, share >= filledShare
+func (s *schedule) urgency(now, target time.Duration, partition standing) float64 {
+	if partition.ready && !s.wasReady {
+		s.wasReady = true
+		s.filled = !partition.logging && float64(partition.changed) >= filledShare*float64(max(partition.held, 1))
 	}
 	waited := now - s.last
+	due := 1 + float64(waited)/float64(target)
 	switch {
-	case changed == 0:
-		return 0
 	case s.filled:
-		return 1 + float64(waited)/float64(target)
+		return due
 	case waited < target/restsPerTarget:
 		return 0
-	case share >= changedShare:
-		return 1 + float64(waited)/float64(target)
+	case partition.outgrown():
+		return due
+	case partition.changed == 0:
+		return 0
+	case partition.logInterrupted:
+		return due
 	default:
 		return float64(waited) / float64(targetsBetween*target)
 	}

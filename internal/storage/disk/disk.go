@@ -45,13 +45,13 @@ type File interface {
 // ErrLocked says that a folder is in use.
 var ErrLocked = errors.New("another process is using it: stop that one, or give this one another --data")
 
-// unfinished ends the name of a file that Replace is writing.
-const unfinished = ".tmp"
+// Unfinished ends the name of a file that is not yet in its place, such as one that Replace is writing.
+const Unfinished = ".tmp"
 
 // Replace makes name hold what write writes, durably. After an error or a
 // crash, name holds either all of that or what it held before.
 func Replace(folder FS, name string, write func(io.Writer) error) error {
-	file, err := folder.Create(name + unfinished)
+	file, err := folder.Create(name + Unfinished)
 	if err != nil {
 		return err
 	}
@@ -59,10 +59,10 @@ func Replace(folder FS, name string, write func(io.Writer) error) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = folder.Rename(name+unfinished, name)
+		err = folder.Rename(name+Unfinished, name)
 	}
 	if err != nil {
-		_ = folder.Remove(name + unfinished) // only to free space: nothing reads it
+		_ = folder.Remove(name + Unfinished) // only to free space: nothing reads it
 		return err
 	}
 	return folder.SyncFolder()
@@ -72,7 +72,7 @@ func Replace(folder FS, name string, write func(io.Writer) error) error {
 func RemoveUnfinished(folder FS) error {
 	names, err := folder.List()
 	for _, name := range names {
-		if strings.HasSuffix(name, unfinished) {
+		if strings.HasSuffix(name, Unfinished) {
 			err = errors.Join(err, folder.Remove(name))
 		}
 	}

@@ -33,6 +33,7 @@ const pageBytes = 1 << 20
 type Folders struct {
 	cluster *config.Config
 	id      clusterid.ID
+	log     *slog.Logger
 	locks   []io.Closer
 	// best has, for each partition, the copy with the highest frontier.
 	best []Choice
@@ -58,9 +59,9 @@ type listing struct {
 // Open locks the folders, and reads them through to choose a copy of each partition.
 // It fails unless they are of one cluster.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
-	f := &Folders{cluster: cluster, best: make([]Choice, cluster.Partitions), open: map[listing]*exporter.Node{}}
+	f := &Folders{cluster: cluster, log: log, best: make([]Choice, cluster.Partitions), open: map[listing]*exporter.Node{}}
 	for _, folder := range folders {
-		if err := f.add(folder, log); err != nil {
+		if err := f.add(folder); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
 		}
 	}
@@ -77,7 +78,7 @@ func (f *Folders) Missing() (missing []int) {
 	return missing
 }
 
-func (f *Folders) add(folder disk.FS, log *slog.Logger) error {
+func (f *Folders) add(folder disk.FS) error {
 	lock, err := folder.Lock()
 	if errors.Is(err, disk.ErrLocked) {
 		return errors.New("its node is running: stop it with SIGTERM, which has it save all its rows")
@@ -100,7 +101,7 @@ func (f *Folders) add(folder disk.FS, log *slog.Logger) error {
 	for _, p := range partition.All(f.cluster.Partitions) {
 		switch err := f.consider(folder, p); {
 		case errors.Is(err, disk.ErrDamaged):
-			log.Warn("passing over a file that is damaged, or was written under another configuration", "folder", folder, "error", err)
+			f.log.Warn("passing over a file that is damaged, or was written under another configuration", "folder", folder, "error", err)
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
@@ -135,6 +136,10 @@ func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 	if err := checkpoint.ReadPartition(folder, owner, f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
 		return nil, err
+	}
+	// A relay that was killed has its latest rows in its log. If a part of that is bad, what came before is still good.
+	if err := checkpoint.ReplayPartition(folder, p, held.Replay); err != nil {
+		f.log.Warn("passing over the rest of a log", "folder", folder, "error", err)
 	}
 	return node, nil
 }

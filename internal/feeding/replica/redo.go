@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+)
+
+// These methods are checkpoint.Logger, by which a relay keeps a redo log; see feed/redo.go. Each takes the lock.
+
+// StartLog has the copy gather its changes from now on, as plain rows.
+func (c *Copy) StartLog() {
+	c.Lock()
+	defer c.Unlock()
+	c.Partition.StartRedo()
+}
+
+// LogBlocks lets it gather them as the coded blocks in which they arrive.
+func (c *Copy) LogBlocks() {
+	c.Lock()
+	defer c.Unlock()
+	c.Partition.RedoBlocks()
+}
+
+// TakeLog appends what was gathered since the last call, and reports whether that is every change.
+func (c *Copy) TakeLog(dst []byte) (_ []byte, complete bool) {
+	c.Lock()
+	defer c.Unlock()
+	return c.Partition.TakeRedo(dst)
+}
+
+// StopLog has the copy gather no more.
+func (c *Copy) StopLog() {
+	c.Lock()
+	defer c.Unlock()
+	c.Partition.StopRedo()
+}
+
+var replayDecoders = sync.Pool{New: func() any { return new(coding.Decoder) }}
+
+// Replay applies one batch of a log. Call it after Load, and before the node connects to any peer.
+func (c *Copy) Replay(batch []byte) error {
+	decoder := replayDecoders.Get().(*coding.Decoder)
+	defer replayDecoders.Put(decoder)
+	c.Lock()
+	defer c.Unlock()
+	return c.Partition.Replay(batch, decoder)
+}

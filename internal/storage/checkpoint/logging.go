@@ -1,0 +1,251 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// A relay logs the changes that follow each checkpoint, as the coded blocks in which they arrived.
+// After a loss of power it then has nearly all that it had, and so the bases against which
+// its sender will code. The log is a fraction of the rows' size, so checkpoints can be rare.
+//
+// A block can be decoded only on top of the very rows that it met. A checkpoint is written while rows
+// change, so it has some of them too early and some too late. Changes are therefore logged as plain rows until the
+// checkpoint is finished. Replaying those makes it exact, and the blocks after them find their bases.
+//
+//	          a checkpoint begins               it is on disk
+//	no log ─────────────────────► plain rows ─────────────────► coded blocks
+//	   ▲─────────────────────────────┴───────────────────────────────┘
+//	     the disk fails or falls behind, or a change cannot be logged
+//
+// A log that has stopped is still good as far as it goes. The next checkpoint begins another.
+
+// Logger is what a Cache needs of a copy to keep its log. No call waits for the disk.
+type Logger interface {
+	// StartLog has the copy gather its changes from now on, as plain rows.
+	StartLog()
+	// LogBlocks lets it gather them as coded blocks.
+	LogBlocks()
+	// TakeLog appends what was gathered since the last call, if anything, as one batch.
+	// If some change was left out, it appends nothing, reports that, and stops gathering.
+	TakeLog(dst []byte) (_ []byte, complete bool)
+	StopLog()
+	// Replay applies a batch. After an error the copy is still sound, but may have a part of the batch.
+	Replay(batch []byte) error
+}
+
+// A log is synced once it has eagerSyncBytes that are not, and at least syncsPerTarget times in a
+// staleness target. More often, a thin stream would cost more in rewritten pages than in its own bytes.
+const (
+	eagerSyncBytes = 4 << 20
+	syncsPerTarget = 30
+)
+
+// logging is the state of one partition's log.
+type logging struct {
+	mu sync.Mutex
+	// writer is nil while there is no log to append to.
+	writer *logWriter
+	// resume, if set, will open the writer for the first batch after a start.
+	// So a node that nobody feeds, such as another cluster's, leaves its folder as it was.
+	resume   func() (*logWriter, error)
+	syncedAt time.Duration
+	// committed says that the writer's checkpoint is on disk.
+	committed bool
+	// interrupted says that a committed log has stopped, or that there is no checkpoint to begin one on.
+	interrupted bool
+}
+
+func (l *logging) running() bool { return l.writer != nil || l.resume != nil }
+
+// replay applies the log of a checkpoint that was just loaded, and prepares to append to it.
+func (c *Cache) replay(now time.Duration, f *file) {
+	end, err := replayLog(c.folder, f.name, f.copy.Replay)
+	switch {
+	case err == nil:
+		f.resume = func() (*logWriter, error) { return reopenLog(c.folder, f.name, end) }
+	case errors.Is(err, fs.ErrNotExist):
+		f.resume = func() (*logWriter, error) { return c.emptyLog(now, f) }
+	default:
+		c.log.Warn("cannot replay all of a log; the rest will be fetched", "error", err)
+	}
+}
+
+// emptyLog gives a log to a checkpoint that was loaded without one.
+func (c *Cache) emptyLog(now time.Duration, f *file) (*logWriter, error) {
+	writer, err := createLog(c.folder, f.name, c.salt(now, f))
+	if err != nil {
+		return nil, err
+	}
+	if err := writer.commit(c.folder, f.name); err != nil {
+		return nil, errors.Join(err, writer.file.Close())
+	}
+	return writer, nil
+}
+
+func (c *Cache) salt(now time.Duration, f *file) uint64 {
+	previous, _ := fingerprint(c.folder, f.name) // zero if there is no checkpoint yet
+	return xxh3.HashStringSeed(fmt.Sprint(f.name, now), previous)
+}
+
+// ResumeLogs carries on from where the loads ended. A relay calls it before any row changes, and from then on calls WriteLogs.
+func (c *Cache) ResumeLogs() {
+	for _, f := range c.held() {
+		if f.resume == nil {
+			f.log.interrupted = true
+			continue
+		}
+		f.log.resume, f.log.committed = f.resume, true
+		f.copy.StartLog()
+		f.copy.LogBlocks()
+	}
+}
+
+// WriteLogs appends each copy's latest changes to its log. Call it several times a second. It may run beside SaveNext.
+func (c *Cache) WriteLogs(now time.Duration) {
+	for _, f := range c.held() {
+		f.log.mu.Lock()
+		c.writeLog(f)
+		if w := f.log.writer; w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
+			f.log.syncedAt = now
+			c.syncLog(f)
+		}
+		f.log.mu.Unlock()
+	}
+}
+
+// batches holds buffers for writeLog.
+var batches = sync.Pool{New: func() any { return new(make([]byte, lengthBytes)) }}
+
+// writeLog appends one batch. It, syncLog and stopLog need the log's lock.
+func (c *Cache) writeLog(f *file) {
+	if !f.log.running() {
+		return
+	}
+	buffer := batches.Get().(*[]byte)
+	defer batches.Put(buffer)
+	batch, complete := f.copy.TakeLog((*buffer)[:lengthBytes])
+	*buffer = batch
+	if !complete {
+		c.log.Info("a log has stopped until the next checkpoint: it lacks a change, or the disk fell behind", "file", logName(f.name))
+		c.stopLog(f)
+		return
+	}
+	if len(batch) == lengthBytes {
+		return
+	}
+	if f.log.resume != nil {
+		writer, err := f.log.resume()
+		if err != nil {
+			c.stopLogIfFailed(f, err)
+			return
+		}
+		f.log.writer, f.log.resume = writer, nil
+	}
+	written, err := f.log.writer.append(batch)
+	c.mu.Lock()
+	c.totals.BytesWritten += uint64(written)
+	c.mu.Unlock()
+	c.stopLogIfFailed(f, err)
+}
+
+func (c *Cache) syncLog(f *file) {
+	if w := f.log.writer; w != nil && w.synced < w.size {
+		c.stopLogIfFailed(f, w.sync())
+	}
+}
+
+func (c *Cache) stopLogIfFailed(f *file, err error) {
+	if err != nil {
+		c.log.Warn("a log has stopped until the next checkpoint", "file", logName(f.name), "error", err)
+		c.stopLog(f)
+	}
+}
+
+func (c *Cache) stopLog(f *file) {
+	if !f.log.running() {
+		return
+	}
+	f.copy.StopLog()
+	if f.log.writer != nil {
+		_ = f.log.writer.file.Close() // whatever reached the disk is a good prefix
+	}
+	// A log that could not outlast its own checkpoint is no reason to hurry the next.
+	f.log.interrupted = f.log.committed
+	f.log.writer, f.log.resume, f.log.committed = nil, nil, false
+}
+
+// finishLog makes all that was gathered durable, and stops the log.
+func (c *Cache) finishLog(f *file) {
+	f.log.mu.Lock()
+	defer f.log.mu.Unlock()
+	c.writeLog(f)
+	c.syncLog(f)
+	c.stopLog(f)
+}
+
+// beginLog starts the log of a checkpoint that is about to be written.
+func (c *Cache) beginLog(now time.Duration, f *file) {
+	c.finishLog(f)
+	f.log.mu.Lock()
+	defer f.log.mu.Unlock()
+	f.log.interrupted = false
+	if c.sign() != nil {
+		return // a folder that has such a file and no owner could not be opened again
+	}
+	writer, err := createLog(c.folder, f.name, c.salt(now, f))
+	if err != nil {
+		return // the checkpoint will fail too, and report the disk
+	}
+	f.log.writer = writer
+	f.copy.StartLog()
+}
+
+// commitLog follows a checkpoint that was written.
+func (c *Cache) commitLog(f *file) {
+	f.log.mu.Lock()
+	defer f.log.mu.Unlock()
+	f.copy.LogBlocks()
+	c.writeLog(f)
+	if f.log.writer != nil {
+		c.stopLogIfFailed(f, f.log.writer.commit(c.folder, f.name))
+	}
+	f.log.committed = f.log.writer != nil
+	if !f.log.committed {
+		c.removeLogs(f)
+	}
+}
+
+// abandonLog follows a checkpoint that failed. If the disk was at fault, the last checkpoint's
+// log goes too, or on a disk that the logs have filled no checkpoint would ever fit.
+func (c *Cache) abandonLog(f *file) {
+	f.log.mu.Lock()
+	defer f.log.mu.Unlock()
+	c.stopLog(f)
+	if f.failure != nil {
+		c.removeLogs(f)
+	}
+}
+
+// removeLogs only frees space, so it ignores errors.
+func (c *Cache) removeLogs(f *file) {
+	_ = c.folder.Remove(logName(f.name))
+	_ = c.folder.Remove(logName(f.name) + disk.Unfinished)
+}
+
+// describe adds the log's part to what a schedule is told.
+func (l *logging) describe(s *standing) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.logging, s.logInterrupted = l.running(), l.interrupted
+	if l.writer != nil {
+		s.logged = l.writer.size
+	}
+}
