@@ -108,8 +108,14 @@ func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
 	}
 }
 
-// appendBlocks appends about a message's worth of the blocks that the receiver has not been sent.
-func (s *Sender) appendBlocks(pace Pace, out []*wire.Message) []*wire.Message {
+// HasOnlyBlocks reports whether the session has logged blocks to send, and nothing else.
+// Like AppendBlocks, it changes nothing but the session, and so may run while others read the partition.
+func (s *Sender) HasOnlyBlocks(restored bool) bool {
+	return s.hasBlocksToSend() && s.lacksOnlyBlocks() && !s.Auditing() && !s.HasNews(restored)
+}
+
+// AppendBlocks appends about a message's worth of the blocks that the receiver has not been sent.
+func (s *Sender) AppendBlocks(pace Pace, out []*wire.Message) []*wire.Message {
 	log := &s.feed.partition.log
 	for bytes := 0; bytes < pace.Bytes && s.hasBlocksToSend(); {
 		block := log.at(s.cursor.next)

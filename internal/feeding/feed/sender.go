@@ -197,7 +197,7 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 		return append(out, message)
 	}
 	if s.forwarding == forwarding {
-		out = s.appendBlocks(pace, out)
+		out = s.AppendBlocks(pace, out)
 	}
 	// All else comes after the last logged block. Digests take the receiver to hold
 	// that, and a raw row has its newest value, which is no base for an older block.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/failover"
@@ -54,6 +55,8 @@ type Outbound struct {
 	Claimed row.Version
 
 	stream *mux.Stream
+	// cursorLock guards the Sender among those that hold only the copy's read lock; see takeBlocks.
+	cursorLock sync.Mutex
 	// preferred says that the receiver asked to displace any other relay of its region.
 	preferred bool
 	// answered is the last ping that got a Progress.
@@ -206,6 +209,9 @@ func (out *Outbound) notify() { out.stream.RequestTurns(true, out.Sender.HasLaye
 
 // Take is part of mux.Session. It takes the copy's lock.
 func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Message {
+	if longer := out.takeBlocks(turn, messages); len(longer) > len(messages) {
+		return longer
+	}
 	c := out.copy
 	c.Lock()
 	defer c.Unlock()
@@ -246,6 +252,35 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	out.stream.SetStanding(out.standing())
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing())
 	out.stream.RequestTurns(more, out.Sender.HasLayer())
+	return messages
+}
+
+// takeBlocks is Take for the usual turn inside a region, which only forwards blocks. It appends nothing if there is more to do.
+//
+// It needs only the read lock. A relay has such a turn for each block and each host, and whoever
+// waits for the write lock holds up every lookup until the next block has been decoded.
+func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire.Message {
+	if !out.Peer.Local() || turn.Lane != mux.RowLane {
+		return messages
+	}
+	c := out.copy
+	c.RLock()
+	defer c.RUnlock()
+	out.cursorLock.Lock()
+	defer out.cursorLock.Unlock()
+	if out.Sender == nil || turn.Ping != out.answered || c.Partition.Rows.Damaged() {
+		return messages
+	}
+	if out.Sender.MissedATable() || !out.Sender.HasOnlyBlocks(c.Policy.Restored()) {
+		return messages
+	}
+	before := len(messages)
+	messages = out.Sender.AppendBlocks(turn.Pace, messages)
+	for _, message := range messages[before:] {
+		out.address(message)
+	}
+	out.announce(turn.Now, messages[before])
+	out.stream.RequestTurns(!out.Sender.Idle(), false)
 	return messages
 }
 

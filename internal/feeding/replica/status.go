@@ -89,7 +89,9 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	for _, out := range c.Outbound {
 		each := feedStatus(out.Peer.Remote.Site, out.Sender.Feed())
 		each.Receiver, each.Comparing, each.Auditing = out.Peer.Remote.Name, out.Sender.Comparing(), out.Sender.Auditing()
+		out.cursorLock.Lock()
 		each.BacklogRows, each.BacklogBytes = out.Sender.Backlog()
+		out.cursorLock.Unlock()
 		each.Raw = out.Peer.Local() && !out.Sender.Forwarding()
 		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
 		status.Feeds = append(status.Feeds, each)
