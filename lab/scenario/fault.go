@@ -88,6 +88,9 @@ func (k Kind) NeedsDevice() bool { return k == SlowDisk || k == PowerLoss }
 // Leader stands for the origin node that leads the most groups when a fault begins.
 const Leader = "leader"
 
+// Trainer stands for the trainer's machine, in the from or to of drop-large.
+const Trainer = "trainer"
+
 // Importer stands for the relay of the first region that imports the most partitions when a fault begins.
 const Importer = "importer"
 
@@ -195,7 +198,8 @@ func (f Fault) check(s Setting, nodes []Node) error {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", allLinkKinds)
 	}
 	for _, pattern := range slices.Concat(patterns, f.From, f.To) {
-		if pattern != Leader && pattern != Importer && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
+		isTrainer := pattern == Trainer && f.Do == DropLarge && !slices.Contains(patterns, pattern)
+		if pattern != Leader && pattern != Importer && !isTrainer && !slices.ContainsFunc(names, Patterns{pattern}.Match) {
 			return fmt.Errorf("%q matches none of %s", pattern, strings.Join(names, ", "))
 		}
 	}

@@ -132,6 +132,9 @@ func (a *attack) machines(patterns scenario.Patterns) []*network.Machine {
 			machines = append(machines, node.Machine)
 		}
 	}
+	if slices.Contains(patterns, scenario.Trainer) {
+		machines = append(machines, a.clients[scenario.TrainingSite])
+	}
 	return machines
 }
 
