@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -76,4 +83,23 @@ func TestAnOriginNodeThatKeepsPausingIsNamedAndLeadsNothing(t *testing.T) {
 	c.awaitWarning("node_sick", sick.Name)
 	c.awaitLeading(sick, 0)
 	c.awaitStatus(`origin-1: is sick: its process ran for only`)
+}
+
+func TestAnOriginNodeThatATrainerCannotReachHandsOver(t *testing.T) {
+	plan := smallest()
+	plan.Settings += quickToJudge
+	c := start(t, plan)
+	hidden := c.Origins[1]
+	c.awaitLeading(hidden, 1)
+	firewall := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if address == hidden.Address {
+			return nil, errors.New("no route to host")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	publisher, err := client.NewPublisher(c.ctx, local.Addresses(c.Origins), "trainer", c.As(trust.Trainer), firewall)
+	c.must(err)
+	defer publisher.Close()
+	c.publishNoise(publisher) // which has rows for every group
+	c.awaitStatus(`origin-2: is sick: a trainer`)
 }

@@ -136,6 +136,12 @@ type caller struct {
 
 func (caller) AuthType() string { return "tls" }
 
+// Caller returns who made a gRPC call to a port. It is zero without TLS.
+func Caller(call context.Context) trust.Identity {
+	from, _ := peer.FromContext(call)
+	return from.AuthInfo.(caller).Identity
+}
+
 // handshaken tells gRPC the outcome of the handshake that the port has made already.
 type handshaken struct {
 	credentials.TransportCredentials

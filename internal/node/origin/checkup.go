@@ -1,11 +1,14 @@
 package origin
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -16,9 +19,10 @@ import (
 // It runs in the loop that sends Raft's heartbeats. So a node that is too
 // sick to judge itself also falls silent, and loses its groups as a dead one does.
 type checkup struct {
-	origin   *origin
-	recorder fitness.Recorder
-	judge    *fitness.Judge
+	origin     *origin
+	recorder   fitness.Recorder
+	judge      *fitness.Judge
+	publishers atomic.Int32
 	// reports has the latest of every origin node, this one included, by name.
 	reports atomic.Pointer[map[string]*fitness.Report]
 }
@@ -30,7 +34,9 @@ func newCheckup(o *origin) *checkup {
 }
 
 func (c *checkup) tick(now time.Duration, node *group.Node) {
-	c.recorder.Add(now, node.Sample(now))
+	sample := node.Sample(now)
+	sample.Publishers = int(c.publishers.Load())
+	c.recorder.Add(now, sample)
 	if !c.recorder.Due() {
 		return
 	}
@@ -42,6 +48,18 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	exchange.SetProbing(fitness.ShouldProbe(own, reports))
 	reports[c.origin.self.Name] = own
 	c.reports.Store(&reports)
+}
+
+// countPublisher counts the caller of a stream among the publishers, from when it is steady until the stream ends.
+func (c *checkup) countPublisher(stream context.Context) {
+	if role := port.Caller(stream).Role; role == trust.Monitor || role == trust.Origin {
+		return
+	}
+	steady := time.AfterFunc(fitness.SteadyPublisher, func() {
+		c.publishers.Add(1)
+		context.AfterFunc(stream, func() { c.publishers.Add(-1) })
+	})
+	context.AfterFunc(stream, func() { steady.Stop() })
 }
 
 // sicknesses lists the origin nodes that say that they are sick, or are on trial after that.

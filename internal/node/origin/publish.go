@@ -159,6 +159,7 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
+	o.checkup.countPublisher(stream.Context())
 	var told map[uint32]uint64
 	var toldGrids map[string]grid.Grid
 	var repeatAt time.Duration

@@ -98,7 +98,7 @@ func (m *merger) addOrigins() {
 				strings.Join(cut, ", "), node.Address)
 		}
 		if !up {
-			m.warn(originDown, node.Name, "does not answer at %s: start it, for its groups cannot lose another member. If it has been replaced, remove it from origin.nodes", node.Address)
+			m.warn(originDown, node.Name, "does not answer at %s: start it or check its network, for its groups cannot lose another member. If it has been replaced, remove it from origin.nodes", node.Address)
 		}
 	}
 }

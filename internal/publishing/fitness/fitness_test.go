@@ -59,7 +59,7 @@ func everywhere(part float64) func(string, int) float64 {
 
 func (n *node) heal() {
 	n.carries, n.losesProbes, n.runs = everywhere(0.95), false, time.Second
-	n.sample = fitness.Sample{Disk: 2 * time.Millisecond, Commit: 100 * time.Millisecond, Depositions: n.sample.Depositions}
+	n.sample = fitness.Sample{InTouch: true, Publishers: 2, Disk: 2 * time.Millisecond, Commit: 100 * time.Millisecond, Depositions: n.sample.Depositions}
 }
 
 func newSite(t *testing.T) *site {
@@ -181,12 +181,14 @@ func TestASicknessThatStillShowsWithoutWorkMovesLeadersOnce(t *testing.T) {
 		strike   func(*node)
 		evidence string
 	}{
-		"stutter":       {func(n *node) { n.runs = 400 * time.Millisecond }, "ran for only"},
-		"large packets": {func(n *node) { n.carries, n.losesProbes = everywhere(0), true }, "delivered 0%"},
-		"one region":    {func(n *node) { n.carries, n.losesProbes = onlyTo("europe", 0), true }, "waiting for europe"},
-		"heavy loss":    {func(n *node) { n.carries, n.losesProbes = everywhere(0.3), true }, "rows waiting"},
-		"slow disk":     {func(n *node) { n.sample.Disk = 400 * time.Millisecond }, "its disk"},
-		"behind":        {func(n *node) { n.sample.Follow = 5 * time.Second }, "behind"},
+		"stutter":            {func(n *node) { n.runs = 400 * time.Millisecond }, "ran for only"},
+		"large packets":      {func(n *node) { n.carries, n.losesProbes = everywhere(0), true }, "delivered 0%"},
+		"one region":         {func(n *node) { n.carries, n.losesProbes = onlyTo("europe", 0), true }, "waiting for europe"},
+		"heavy loss":         {func(n *node) { n.carries, n.losesProbes = everywhere(0.3), true }, "rows waiting"},
+		"slow disk":          {func(n *node) { n.sample.Disk = 400 * time.Millisecond }, "its disk"},
+		"not heard":          {func(n *node) { n.sample.InTouch = false }, "do not get through"},
+		"cut from a trainer": {func(n *node) { n.sample.Publishers-- }, "a trainer"},
+		"behind":             {func(n *node) { n.sample.Follow = 5 * time.Second }, "behind"},
 	} {
 		for _, load := range []float64{2, 0.6} {
 			t.Run(fmt.Sprint(name, " at load ", load), func(t *testing.T) {
@@ -240,15 +242,16 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 		}
 	}
 	for name, strike := range map[string]func(*site){
-		"full links":                   func(*site) {},
-		"a narrow link":                each(func(_ int, n *node) { n.carries = onlyTo("asia", 0.2) }),
-		"shared unfairly":              each(func(i int, n *node) { n.carries = onlyTo("asia", []float64{0.3, 0.6, 0.6}[i]) }),
-		"a cut link":                   each(func(_ int, n *node) { n.carries = onlyTo("asia", 0) }),
-		"an idle trainer":              each(func(_ int, n *node) { n.load = 0 }),
-		"uneven load":                  each(func(i int, n *node) { n.load = []float64{0.01, 0.9, 5}[i] }),
-		"uneven load on a narrow link": each(func(i int, n *node) { n.load, n.carries = []float64{0.01, 0.2, 5}[i], everywhere(0.3) }),
-		"all disks slow":               each(func(i int, n *node) { n.sample.Disk = time.Duration(i+1) * 300 * time.Millisecond }),
-		"all starved":                  each(func(_ int, n *node) { n.runs = 400 * time.Millisecond }),
+		"full links":                         func(*site) {},
+		"a narrow link":                      each(func(_ int, n *node) { n.carries = onlyTo("asia", 0.2) }),
+		"shared unfairly":                    each(func(i int, n *node) { n.carries = onlyTo("asia", []float64{0.3, 0.6, 0.6}[i]) }),
+		"a cut link":                         each(func(_ int, n *node) { n.carries = onlyTo("asia", 0) }),
+		"an idle trainer":                    each(func(_ int, n *node) { n.load = 0 }),
+		"uneven load":                        each(func(i int, n *node) { n.load = []float64{0.01, 0.9, 5}[i] }),
+		"uneven load on a narrow link":       each(func(i int, n *node) { n.load, n.carries = []float64{0.01, 0.2, 5}[i], everywhere(0.3) }),
+		"all disks slow":                     each(func(i int, n *node) { n.sample.Disk = time.Duration(i+1) * 300 * time.Millisecond }),
+		"a client that connects to one node": func(s *site) { s.nodes[0].sample.Publishers += 100 },
+		"all starved":                        each(func(_ int, n *node) { n.runs = 400 * time.Millisecond }),
 		"a full egress": func(s *site) {
 			s.egress = linkBytes
 			s.nodes[0].carries = func(region string, _ int) float64 { return map[string]float64{"asia": 0.1, "europe": 0.9}[region] }

@@ -54,6 +54,12 @@ const (
 // leastPatience outlasts a change of leader, and the age of the other nodes' reports.
 const leastPatience = 3 * time.Second
 
+// reconnection is the longest that a publisher takes to connect to a node that is back.
+const reconnection = 5 * time.Second
+
+// publishers names the symptom of [examinePublishers].
+const publishers = "publishers"
+
 // Judge is a node's judgement of itself. It is not safe for concurrent use.
 type Judge struct {
 	patience time.Duration
@@ -79,8 +85,10 @@ type symptom struct {
 // NewJudge returns the judge of a healthy node, in a cluster with the given staleness target.
 func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 	patience := max(health.Patience(target), leastPatience)
+	// After a start or a pause, a node's publishers need time to reconnect and to become steady.
+	fewPublishers := &symptom{Symptom: health.NewSymptom(patience + SteadyPublisher + reconnection)}
 	return &Judge{
-		patience: patience, log: log, symptoms: map[string]*symptom{},
+		patience: patience, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
 		backoff: health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
 	}
 }
@@ -127,6 +135,8 @@ func (j *Judge) countDepositions(now time.Duration, deposed bool) {
 func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	findings := map[string]finding{
 		"pauses":      examineRunning(own, peers),
+		"contact":     examineContact(own, peers),
+		publishers:    examinePublishers(own, peers),
 		"depositions": examineDepositions(len(j.depositions), peers),
 	}
 	for _, w := range waits {

@@ -2,6 +2,7 @@ package fitness
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/health"
@@ -30,10 +31,20 @@ type wait struct {
 var waits = []wait{
 	{"disk", func(v Vitals) time.Duration { return v.Disk }, 100 * time.Millisecond,
 		"writes to its disk waited %v, against %v on another origin node"},
-	{"commit", func(v Vitals) time.Duration { return v.Commit }, time.Second,
+	{"commit", commitWait, harmlessCommit,
 		"publishes to its groups waited %v, against %v on another origin node"},
 	{"follow", func(v Vitals) time.Duration { return v.Follow }, 2 * time.Second,
 		"it was %v behind its groups' leaders and not gaining, against %v for another origin node"},
+}
+
+const harmlessCommit = time.Second
+
+// commitWait does not let a node that leads nothing pass for a quick leader.
+func commitWait(v Vitals) time.Duration {
+	if v.Share == 0 {
+		return harmlessCommit
+	}
+	return v.Commit
 }
 
 const (
@@ -68,6 +79,33 @@ func examineRunning(own Vitals, peers []*Report) finding {
 	// A pause costs more than its length, since it also breaks leases and connections. So it counts double.
 	severity := min(2*shortfall(own.Running/others, fairRatio), health.Present)
 	return finding{severity, fmt.Sprintf("its process ran for only %.0f%% of the time, against %.0f%% on the other origin nodes", 100*own.Running, 100*others)}
+}
+
+// examineContact finds a node that hears the others, and hears that they answer each other, but gets no answer itself.
+// A node that hears nobody cannot tell whose fault that is.
+func examineContact(own Vitals, peers []*Report) finding {
+	switch {
+	case own.InTouch:
+		return absent
+	case slices.ContainsFunc(peers, func(peer *Report) bool { return peer.Vitals.InTouch }):
+		return finding{health.Present, "it hears the other origin nodes, but its own messages do not get through to them"}
+	}
+	return finding{severity: health.Unclear}
+}
+
+// SteadyPublisher is how long a publisher must have been connected for to count in [Sample.Publishers].
+// One whose large packets are lost connects, and is cut off again before then.
+const SteadyPublisher = 10 * time.Second
+
+// examinePublishers finds a node that some trainer cannot reach. No rows come, which alone would look like
+// an idle trainer. But every publisher stays connected to every node, so the others have one more.
+// It takes two others to agree, or a client could make all nodes sick but the one that it connected to.
+func examinePublishers(own Vitals, peers []*Report) finding {
+	hasNoMore := func(peer *Report) bool { return peer.Vitals.Publishers <= own.Publishers }
+	if len(peers) < 2 || slices.ContainsFunc(peers, hasNoMore) {
+		return finding{severity: -health.Present}
+	}
+	return finding{health.Present, "a trainer that stays connected to the other origin nodes cannot reach it"}
 }
 
 // tooManyDepositions is how often a node must have lately lost its groups. Once or twice can be any accident.

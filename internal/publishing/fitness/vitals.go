@@ -13,6 +13,9 @@ type Vitals struct {
 	Running float64
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
+	// InTouch and Publishers are the last [Sample]'s.
+	InTouch    bool
+	Publishers int
 	// Deposed says that it lost a group which it was not handing over.
 	Deposed bool
 	// Share is the part of every budget that its groups are worth.
@@ -43,6 +46,10 @@ type Sample struct {
 	// MissingEntries is how many it lacks in all of those groups.
 	Follow         time.Duration
 	MissingEntries uint64
+	// InTouch says that some other origin node has lately answered it.
+	InTouch bool
+	// Publishers counts the clients that have been connected to publish for at least [SteadyPublisher].
+	Publishers int
 	// Depositions counts the groups that it has lost without handing them over, since it started.
 	Depositions int
 	// Share is the part of all groups that it leads, and has had time to start feeding.
@@ -90,12 +97,14 @@ func (r *Recorder) Due() bool { return r.sampled-r.began >= interval }
 func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[string]float64, egress float64) Vitals {
 	samples := time.Duration(r.samples)
 	vitals := Vitals{
-		Running: 1 - r.pauses.Share(),
-		Disk:    r.sum.Disk / samples,
-		Commit:  r.sum.Commit / samples,
-		Deposed: r.last.Depositions > r.first.Depositions,
-		Share:   r.sum.Share / float64(r.samples),
-		Links:   map[string]Link{},
+		Running:    1 - r.pauses.Share(),
+		Disk:       r.sum.Disk / samples,
+		Commit:     r.sum.Commit / samples,
+		InTouch:    r.last.InTouch,
+		Publishers: r.last.Publishers,
+		Deposed:    r.last.Depositions > r.first.Depositions,
+		Share:      r.sum.Share / float64(r.samples),
+		Links:      map[string]Link{},
 	}
 	if catchingUp := r.last.MissingEntries < r.first.MissingEntries; !catchingUp {
 		vitals.Follow = r.sum.Follow / samples

@@ -1,11 +1,10 @@
 package group
 
-// A node judges its own fitness to lead (package fitness), and tells the others in its answers.
+// A node judges its own fitness to lead (package fitness), and tells the others.
 // An unfit node hands its groups over, is handed none, and campaigns last. It still votes
 // and stores entries, and it still leads a group that no fit member can take.
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -26,19 +25,29 @@ func (n *Node) SetFitness(report *fitness.Report) { n.fitness = report }
 
 // FitnessOfOthers returns, by name, what the nodes that share a group with this one have lately said of themselves.
 func (n *Node) FitnessOfOthers(now time.Duration) map[string]*fitness.Report {
-	newest := map[string]heard{}
-	for _, g := range n.groups {
-		for node, a := range g.answers {
-			if g.up(now, node) && a.Fitness != nil && a.at >= newest[node].at {
-				newest[node] = a
-			}
+	reports := map[string]*fitness.Report{}
+	for node, heard := range n.othersFitness {
+		if now-heard.at < absence {
+			reports[node] = heard.report
 		}
 	}
-	reports := map[string]*fitness.Report{}
-	for _, node := range slices.Sorted(maps.Keys(newest)) {
-		reports[node] = newest[node].Fitness
-	}
 	return reports
+}
+
+type heardFitness struct {
+	report *fitness.Report
+	at     time.Duration
+}
+
+// withFitness adds the node's report to the first question that goes to another node after it was made.
+func (n *Node) withFitness(to string, q *question) *question {
+	if n.toldFitness[to] == n.fitness {
+		return q
+	}
+	n.toldFitness[to] = n.fitness
+	extended := *q
+	extended.Fitness = n.fitness
+	return &extended
 }
 
 // unfit reports whether this node should leave the group to others.
@@ -114,6 +123,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 	}
 	var lags []time.Duration
 	for _, g := range n.groups {
+		for node := range g.answers {
+			sample.InTouch = sample.InTouch || g.up(now, node)
+		}
 		switch m := g.member; {
 		case m == nil || m.raft == nil || !m.admitted:
 		case m.reign != nil:

@@ -47,11 +47,12 @@ func TestASickNodeGivesUpItsGroupsAndGetsOneBackOnTrial(t *testing.T) {
 		first := w.machines[0]
 		w.await(5*time.Second, w.leadsOnly(first, 2))
 		first.declare(fitness.Sick)
-		w.await(5*time.Second, w.leadsOnly(first, 0))
-		w.expectNoElection(5 * time.Second)
-		if said := w.machines[1].process.node.FitnessOfOthers(w.machines[1].process.clock())[first.name]; said.State != fitness.Sick {
+		w.run(time.Second)
+		if said := w.machines[1].process.node.FitnessOfOthers(w.machines[1].process.clock())[first.name]; said == nil || said.State != fitness.Sick {
 			w.violate("the others were told %+v", said)
 		}
+		w.await(5*time.Second, w.leadsOnly(first, 0))
+		w.expectNoElection(5 * time.Second)
 
 		first.declare(fitness.OnTrial)
 		w.await(5*time.Second, w.leadsOnly(first, 1))

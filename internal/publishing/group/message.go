@@ -32,6 +32,9 @@ type question struct {
 	// is still Seen. The condition makes a late or repeated claim harmless.
 	Claim uint64
 	Seen  roster
+	// Fitness is the asker's account of itself, if that is new. It rides on a question
+	// and not on an answer, so that it reaches a node whose own messages do not get out.
+	Fitness *fitness.Report `json:",omitempty"`
 }
 
 type answer struct {
@@ -51,9 +54,8 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
-	// Unfit says that the node should not lead this group if another can. Fitness is its account of itself.
-	Unfit   bool            `json:",omitempty"`
-	Fitness *fitness.Report `json:",omitempty"`
+	// Unfit says that the node should not lead this group if another can.
+	Unfit bool `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
 	Digest     Digest
 	Uncompared bool

@@ -28,8 +28,10 @@ type Node struct {
 	rounds  rounds
 	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.
 	queuedAt, writingSince time.Duration
-	// fitness is what the node tells the others of itself; see fitness.go.
-	fitness *fitness.Report
+	// fitness is what the node says of itself, and toldFitness what it has last said to each other node. See fitness.go.
+	fitness       *fitness.Report
+	toldFitness   map[string]*fitness.Report
+	othersFitness map[string]heardFitness
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
 	// err is final. Once it is set, nothing is sent, written or applied.
@@ -51,6 +53,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 		options.Log.Error("the log is damaged and was set aside; this node will rejoin its groups from the others", "error", contents.Damage)
 	}
 	n := &Node{options: options, start: options.Random.Uint64(), openedAt: now, log: log}
+	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
 	n.rounds = rounds{segment: contents.Segment, began: now, ended: now}
 	for number, machine := range options.Machines {
 		g := &group{

@@ -55,7 +55,7 @@ func (g *group) ask(now time.Duration) {
 	widely := !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
 	for _, node := range g.node.options.Nodes {
 		if node != g.name() && (widely || g.waiting != "" || g.known.seatOf(node) >= 0) {
-			g.node.send(node, Message{Group: g.number, question: q})
+			g.node.send(node, Message{Group: g.number, question: g.node.withFitness(node, q)})
 		}
 	}
 }
@@ -72,6 +72,9 @@ func (g *group) seated(now time.Duration, node string) bool {
 }
 
 func (g *group) answerQuestion(now time.Duration, from string, q *question) {
+	if q.Fitness != nil {
+		g.node.othersFitness[from] = heardFitness{q.Fitness, now}
+	}
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.Confirmed = q.Start, confirmed
@@ -89,7 +92,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 
 func (g *group) standing(now time.Duration) *answer {
 	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
-	a.Unfit, a.Fitness = g.unfit(), g.node.fitness
+	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		if !g.leaving && !a.Unfit && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {

@@ -28,6 +28,9 @@ _OPTIONS = [
     # Otherwise a node that is dialled afresh would get the old connection, which may be dead.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# gRPC sets TCP_USER_TIMEOUT to this timeout. So a connection that loses its large packets breaks,
+# and the origin node, which sees that it has lost a publisher, hands over its groups.
+_ORIGIN_OPTIONS = [*_OPTIONS, ("grpc.keepalive_time_ms", 600_000), ("grpc.keepalive_timeout_ms", 5_000)]
 
 
 class Stream(Protocol[Answer_co]):
@@ -64,11 +67,12 @@ class Node:
         self.role = role
         self._credentials = credentials
         self._pin = pin or ClusterPin()
+        options = _ORIGIN_OPTIONS if role == "origin" else _OPTIONS
         if credentials is None:
-            self._channel = grpc.insecure_channel(address, _OPTIONS)
+            self._channel = grpc.insecure_channel(address, options)
         else:  # A certificate names its node's role, and not its address.
             name = ("grpc.ssl_target_name_override", f"{role}.freshet")
-            self._channel = grpc.secure_channel(address, credentials, [*_OPTIONS, name])
+            self._channel = grpc.secure_channel(address, credentials, [*options, name])
 
     def close(self) -> None:
         self._channel.close()
