@@ -32,6 +32,8 @@ type site struct {
 	nodes  []*node
 	// egress is in bytes a second.
 	egress float64
+	// relays is how many of each region's are up.
+	relays int
 }
 
 type node struct {
@@ -63,7 +65,7 @@ func (n *node) heal() {
 }
 
 func newSite(t *testing.T) *site {
-	s := &site{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour}
+	s := &site{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour, relays: 2}
 	for i := range 3 {
 		n := &node{name: fmt.Sprint("o", i), judge: fitness.NewJudge(target, slog.New(slog.DiscardHandler)), report: &fitness.Report{}, load: 2}
 		n.heal()
@@ -117,7 +119,7 @@ func (s *site) runSecond(n *node, share float64, others map[string]*fitness.Repo
 	connections, budgets := map[string][]budget.Progress{}, map[string]float64{}
 	for _, region := range regions {
 		budgets[region] = 8 * linkBytes
-		for relay := range 2 {
+		for relay := range s.relays {
 			connections[region] = append(connections[region], s.progress(n, share, n.carries(region, relay)))
 		}
 	}
@@ -137,7 +139,7 @@ func (s *site) progress(n *node, share, carries float64) budget.Progress {
 		return progress
 	}
 	carries *= 0.8 + 0.4*s.random.Float64()
-	progress.Delivered = uint64(min(n.load, carries) * share * linkBytes / 2)
+	progress.Delivered = uint64(min(n.load, carries) * share * linkBytes / float64(s.relays))
 	progress.Waiting = time.Duration(min(n.load/carries, 1) * float64(time.Second))
 	if carries == 0 {
 		progress.Stalled = time.Second
@@ -302,9 +304,7 @@ func TestTwoNodesMayBeSickInARow(t *testing.T) {
 
 func TestOneRelayCanKeepOnlyOneNodeFromLeading(t *testing.T) {
 	s := newSite(t)
-	for _, n := range s.nodes {
-		n.load = 0.5
-	}
+	s.relays = 1
 	// Every minute it turns on a node that is still healthy, and takes nothing from that.
 	for range 120 {
 		victim := slices.IndexFunc(s.nodes, func(n *node) bool { return n.report.State == healthy })

@@ -144,3 +144,29 @@ func TestASampleShowsASlowDiskAndALostGroupButNoHandover(t *testing.T) {
 		first.leastDiskTime = 0
 	})
 }
+
+// Verdicts may be wrong in any way, and come at any moment, at no cost to the log or the leases.
+func TestRandomVerdictsAmongFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *from; seed < *from+max(*seeds/3, 1); seed++ {
+		w := seededWorld(seed)
+		var judge func()
+		judge = func() {
+			if w.now > 30*time.Second {
+				for _, m := range w.machines {
+					m.losesEntries = false
+					m.declare(fitness.Healthy)
+				}
+				return
+			}
+			m := w.anyMachine()
+			m.losesEntries = w.chance(0.2)
+			m.declare(fitness.State(w.random.IntN(3)))
+			w.after(w.upTo(2*time.Second), judge)
+		}
+		w.after(0, judge)
+		if err := w.play(w.chaos); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package link
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+)
+
+func TestProbesFillAPacketAndTakeASmallPartOfTheRate(t *testing.T) {
+	var wanted atomic.Bool
+	p, turn := prober{wanted: &wanted}, budget.Turn{Bytes: 1448, Unit: 1448, Rate: 4000}
+	if len(p.next(0, nil, turn)) > 0 {
+		t.Fatal("a probe was made unasked")
+	}
+	wanted.Store(true)
+	sent := 0
+	for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
+		probe := p.next(now, nil, turn)
+		if len(probe) > 0 && len(probe) < turn.Unit {
+			t.Fatalf("a probe of %d bytes would not fill a packet", len(probe))
+		}
+		sent += len(probe)
+	}
+	if part := float64(sent) / (60 * turn.Rate); part < 0.1 || part > 0.2 {
+		t.Errorf("probes took %.2f of the rate", part)
+	}
+}
