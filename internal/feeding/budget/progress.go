@@ -10,7 +10,8 @@ const quietLimit = time.Second
 type Progress struct {
 	// Open is the part of the span for which the connection existed.
 	Open time.Duration
-	// Delivered is the payload bytes that the far end acknowledged.
+	// Delivered is the payload bytes that the far end acknowledged. It leaves out those sent while nothing came
+	// back but acknowledgements: without the receiver's pings, no row can be shown to be fresh.
 	Delivered uint64
 	// Segments counts those sent with a payload, and Resent those of them that were retransmissions.
 	Segments, Resent uint32
@@ -61,7 +62,9 @@ func (f *Flow) noteProgress(counters Counters) {
 	elapsed := now - watch.observedAt
 	watch.observedAt = now
 	watch.Open += elapsed
-	watch.Delivered += counters.Acked - before.Acked
+	if now-watch.heardAt <= quietLimit {
+		watch.Delivered += counters.Acked - before.Acked
+	}
 	watch.Segments += counters.Data - before.Data
 	watch.Resent += counters.Resent - before.Resent
 

@@ -23,6 +23,8 @@ type checkup struct {
 	recorder   fitness.Recorder
 	judge      *fitness.Judge
 	publishers atomic.Int32
+	// groupAges is set before the first tick.
+	groupAges func(now time.Duration) map[string][]time.Duration
 	// reports has the latest of every origin node, this one included, by name.
 	reports atomic.Pointer[map[string]*fitness.Report]
 }
@@ -42,6 +44,7 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	}
 	cluster, exchange := c.origin.watcher.Current(), c.origin.exchange
 	vitals := c.recorder.Take(exchange.TakeProgress(), cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	vitals.Ages = c.groupAges(now)
 	reports := node.FitnessOfOthers(now)
 	own := c.judge.Step(now, vitals, reports)
 	node.SetFitness(own)

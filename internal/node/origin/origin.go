@@ -195,6 +195,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	monitor := o.newMonitor(listener, others)
 	listener.Ready = o.ready
 	o.enrolment.gather = monitor.Enrolments
+	o.checkup.groupAges = monitor.GroupAges
 
 	// The node outlives ctx by as long as it takes to pass on its groups.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))

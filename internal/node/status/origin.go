@@ -29,6 +29,7 @@ type Origin struct {
 	node    Node
 	options OriginOptions
 	sender  atomic.Pointer[report.Sender]
+	ages    atomic.Pointer[groupAges]
 	started time.Duration
 	relays  hearing
 	rounds  singleflight.Group
@@ -55,6 +56,7 @@ type OriginOptions struct {
 func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *Origin {
 	o := &Origin{node: node, options: options, started: clock.Now()}
 	o.sender.Store(&report.Sender{Name: node.Self.Name})
+	o.ages.Store(&groupAges{})
 	freshetv1.RegisterOperatorServiceServer(server, o)
 	report.RegisterReportServiceServer(server, o)
 	return o
@@ -66,6 +68,8 @@ func (o *Origin) Run(ctx context.Context) {
 	o.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		o.sender.Store(o.node.observeSender(now, state, links))
 		o.relays.hear(now, state.Peers)
+		current, _ := o.relays.reports(now)
+		o.ages.Store(newGroupAges(now, o.options.Config(), current))
 	})
 }
 

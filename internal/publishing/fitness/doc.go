@@ -8,7 +8,7 @@
 // A link that is full, slow or cut, or a site that is overloaded, is the same for all, and makes nobody sick.
 //
 // Each node judges only itself. So there is one verdict on it, which cannot be disputed back and forth,
-// and a node whose view is wrong cannot depose another. What relays say plays no part.
+// and a node whose view is wrong cannot depose another.
 //
 // No promise rests on anything here. A wrong verdict moves leaders, as a clean stop would.
 package fitness

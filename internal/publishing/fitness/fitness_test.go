@@ -34,6 +34,8 @@ type site struct {
 	egress float64
 	// relays is how many of each region's are up.
 	relays int
+	// ages is each group's in every region.
+	ages [groups]time.Duration
 }
 
 type node struct {
@@ -51,6 +53,8 @@ type node struct {
 	carries func(region string, relay int) float64
 	// losesProbes says that a connection which carries little also loses probes.
 	losesProbes bool
+	// wastesBytes says that what it delivers moves no frontier.
+	wastesBytes bool
 	runs        time.Duration // in each second
 	sample      fitness.Sample
 }
@@ -60,7 +64,7 @@ func everywhere(part float64) func(string, int) float64 {
 }
 
 func (n *node) heal() {
-	n.carries, n.losesProbes, n.runs = everywhere(0.95), false, time.Second
+	n.carries, n.losesProbes, n.wastesBytes, n.runs = everywhere(0.95), false, false, time.Second
 	n.sample = fitness.Sample{InTouch: true, Publishers: 2, Disk: 2 * time.Millisecond, Commit: 100 * time.Millisecond, Depositions: n.sample.Depositions}
 }
 
@@ -76,8 +80,8 @@ func newSite(t *testing.T) *site {
 }
 
 // groupsLed follows package group: a node's groups go to the next that is healthy, but for one on trial.
-func (s *site) groupsLed() []int {
-	led := make([]int, len(s.nodes))
+func (s *site) groupsLed() [][]int {
+	led := make([][]int, len(s.nodes))
 	for group := range groups {
 		leader := group % len(s.nodes)
 		for step := range s.nodes {
@@ -88,7 +92,7 @@ func (s *site) groupsLed() []int {
 				break
 			}
 		}
-		led[leader]++
+		led[leader] = append(led[leader], group)
 	}
 	return led
 }
@@ -102,14 +106,21 @@ func (s *site) run(span time.Duration) {
 		for i, led := range s.groupsLed() {
 			others := maps.Clone(heard)
 			delete(others, s.nodes[i].name)
-			s.runSecond(s.nodes[i], float64(led)/groups, others)
+			s.runSecond(s.nodes[i], led, others)
 		}
 	}
 }
 
-func (s *site) runSecond(n *node, share float64, others map[string]*fitness.Report) {
-	sample := n.sample
-	sample.Share = share
+func (s *site) runSecond(n *node, led []int, others map[string]*fitness.Report) {
+	for _, group := range led {
+		if n.wastesBytes {
+			s.ages[group] = max(s.ages[group], target*9/10) + time.Second
+		} else {
+			s.ages[group] = max(s.ages[group]-2*time.Second, 0)
+		}
+	}
+	sample, share := n.sample, float64(len(led))/groups
+	sample.Groups, sample.Share = led, share
 	if share == 0 {
 		sample.Commit = 0
 	}
@@ -123,7 +134,9 @@ func (s *site) runSecond(n *node, share float64, others map[string]*fitness.Repo
 			connections[region] = append(connections[region], s.progress(n, share, n.carries(region, relay)))
 		}
 	}
-	report := n.judge.Step(s.now+time.Second, n.recorder.Take(connections, budgets, 8*s.egress), others)
+	vitals := n.recorder.Take(connections, budgets, 8*s.egress)
+	vitals.Ages = map[string][]time.Duration{"asia": slices.Clone(s.ages[:])}
+	report := n.judge.Step(s.now+time.Second, vitals, others)
 	if report.State == fitness.Sick && n.report.State != fitness.Sick {
 		n.verdicts++
 	}
@@ -218,6 +231,7 @@ func TestASicknessThatShowsOnlyUnderLoadIsTriedMoreAndMoreRarely(t *testing.T) {
 	for name, strike := range map[string]func(*node){
 		"slow card":    func(n *node) { n.carries = everywhere(0.1) },
 		"half as fast": func(n *node) { n.carries = everywhere(0.5) },
+		"wasted bytes": func(n *node) { n.wastesBytes = true },
 		"no commits":   func(n *node) { n.sample.Commit = time.Minute },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -253,6 +267,7 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 		"uneven load on a narrow link":       each(func(i int, n *node) { n.load, n.carries = []float64{0.01, 0.2, 5}[i], everywhere(0.3) }),
 		"all disks slow":                     each(func(i int, n *node) { n.sample.Disk = time.Duration(i+1) * 300 * time.Millisecond }),
 		"a client that connects to one node": func(s *site) { s.nodes[0].sample.Publishers += 100 },
+		"all frontiers stand still":          each(func(_ int, n *node) { n.wastesBytes = true }),
 		"all starved":                        each(func(_ int, n *node) { n.runs = 400 * time.Millisecond }),
 		"a full egress": func(s *site) {
 			s.egress = linkBytes

@@ -74,6 +74,9 @@ type Judge struct {
 
 	symptoms    map[string]*symptom
 	depositions []time.Duration
+	frontiers   frontiers
+	// loneWitnessFrom is when one relay's evidence will count again.
+	loneWitnessFrom time.Duration
 }
 
 type symptom struct {
@@ -89,7 +92,8 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 	fewPublishers := &symptom{Symptom: health.NewSymptom(patience + SteadyPublisher + reconnection)}
 	return &Judge{
 		patience: patience, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
-		backoff: health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
+		frontiers: frontiers{target: target, patience: patience},
+		backoff:   health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
 	}
 }
 
@@ -142,8 +146,11 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	for _, w := range waits {
 		findings[w.name] = w.examine(own, peers)
 	}
-	for region, found := range examineLinks(own, j.state, peers) {
+	for region, found := range examineLinks(own, j.state, peers, j.loneWitnessWeight(now, peers)) {
 		findings["link to "+region] = found
+	}
+	for region, found := range j.frontiers.examine(now, own, peers) {
+		findings["frontier in "+region] = found
 	}
 	for name := range findings {
 		if j.symptoms[name] == nil {
@@ -160,6 +167,19 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 			s.evidence = found.evidence
 		}
 	}
+}
+
+// loneWitnessWeight weakens evidence that rests on one relay, which may be the sick one, or may be slow
+// to this node on purpose. At half weight, its sibling has time to take over. And it has no weight while another
+// node is sick, or lately was. So however a relay picks its victims, it keeps only one from leading, and can seldom change which.
+func (j *Judge) loneWitnessWeight(now time.Duration, peers []*Report) float64 {
+	if slices.ContainsFunc(peers, func(peer *Report) bool { return peer.State != Healthy }) {
+		j.loneWitnessFrom = now + j.backoff.Longest
+	}
+	if now < j.loneWitnessFrom {
+		return 0
+	}
+	return 0.5
 }
 
 func (j *Judge) lastingSymptom() (evidence string, found bool) {

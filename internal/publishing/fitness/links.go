@@ -3,7 +3,6 @@ package fitness
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/health"
 )
@@ -50,7 +49,8 @@ func sumPeers(region string, peers []*Report) (sum peersOnLink) {
 }
 
 // examineLinks returns a finding for each region that this node or another is connected to.
-func examineLinks(own Vitals, state State, peers []*Report) map[string]finding {
+// loneWeight is how much a finding counts for if it rests on one relay.
+func examineLinks(own Vitals, state State, peers []*Report, loneWeight float64) map[string]finding {
 	findings := map[string]finding{}
 	for _, peer := range peers {
 		for region := range peer.Vitals.Links {
@@ -73,25 +73,11 @@ func examineLinks(own Vitals, state State, peers []*Report) map[string]finding {
 		}
 	}
 	if state != Sick && witnesses < 2 {
-		doubtLoneWitness(findings, peers)
-	}
-	return findings
-}
-
-// doubtLoneWitness weakens findings that rest on one relay, which may be the sick one, or may be
-// slow to this node on purpose. Its sibling is given time to take over. And however the relay
-// picks its victims, it can keep only one node at a time from leading.
-func doubtLoneWitness(findings map[string]finding, peers []*Report) {
-	weight := 0.5
-	if slices.ContainsFunc(peers, func(peer *Report) bool { return peer.State != Healthy }) {
-		weight = 0
-	}
-	for region, found := range findings {
-		if found.severity > 0 {
-			found.severity *= weight
-			findings[region] = found
+		for region, found := range findings {
+			findings[region] = finding{min(found.severity, found.severity*loneWeight), found.evidence}
 		}
 	}
+	return findings
 }
 
 // examineFeeding compares what a leader has delivered with what the others have.

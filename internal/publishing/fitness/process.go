@@ -29,7 +29,7 @@ type wait struct {
 }
 
 var waits = []wait{
-	{"disk", func(v Vitals) time.Duration { return v.Disk }, 100 * time.Millisecond,
+	{"disk", func(v Vitals) time.Duration { return v.Disk }, 200 * time.Millisecond,
 		"writes to its disk waited %v, against %v on another origin node"},
 	{"commit", commitWait, harmlessCommit,
 		"publishes to its groups waited %v, against %v on another origin node"},

@@ -20,6 +20,11 @@ type Vitals struct {
 	Deposed bool
 	// Share is the part of every budget that its groups are worth.
 	Share float64
+	// Groups lists those groups, as of the last [Sample].
+	Groups []int
+	// Ages is what the relays have told it: by region, for each group, the age of the frontier
+	// of the group's freshest partition. It is negative if that is not known.
+	Ages map[string][]time.Duration
 	// Links has the regions to which it is connected.
 	Links map[string]Link
 }
@@ -52,8 +57,9 @@ type Sample struct {
 	Publishers int
 	// Depositions counts the groups that it has lost without handing them over, since it started.
 	Depositions int
-	// Share is the part of all groups that it leads, and has had time to start feeding.
-	Share float64
+	// Groups lists those that it leads, and has had time to start feeding. Share is their part of all groups.
+	Groups []int
+	Share  float64
 }
 
 const (
@@ -102,6 +108,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 		Commit:     r.sum.Commit / samples,
 		InTouch:    r.last.InTouch,
 		Publishers: r.last.Publishers,
+		Groups:     r.last.Groups,
 		Deposed:    r.last.Depositions > r.first.Depositions,
 		Share:      r.sum.Share / float64(r.samples),
 		Links:      map[string]Link{},

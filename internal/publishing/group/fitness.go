@@ -131,6 +131,7 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		case m.reign != nil:
 			sample.Commit = max(sample.Commit, m.commitWait(now))
 			if now-m.reign.began > rampUp {
+				sample.Groups = append(sample.Groups, g.number)
 				sample.Share += 1 / float64(len(n.groups))
 			}
 		case len(m.confirmed) == 0:
