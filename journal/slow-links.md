@@ -3,7 +3,7 @@
 **Problem.** A link that is up but carries a twentieth of its budget kept its partitions. Between two regions, that made one refuse
 for 17 minutes. From the origin, it took a shard out in all four.
 
-**Choice.** Each relay decides alone, from ages that it has anyway ([relief.go](../internal/feeding/route/relief.go)). Measuring a link's speed was not tried:
+**Choice.** Each relay decides alone, from ages that it has anyway ([alternative.go](../internal/feeding/route/alternative.go)). Measuring a link's speed was not tried:
 a backlog shows the same, and shows a slow link further upstream too. The relay moves a partition to a sender that keeps its own clearly fresher,
 and tries the plan again after three targets.
 

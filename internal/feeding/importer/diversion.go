@@ -5,42 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/debounce"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
-
-const (
-	// A move costs bases and read rates, so a better site must have been in sight for divertAfter.
-	divertAfter tenths = 1
-	// Moves are spaced so that each shows in the ages, and all of a relay's partitions would take divertAll.
-	divertAll tenths = 10
-	// A new sender dates the whole backlog at the frontier, which then stands still though the link is sound.
-	settling tenths = 6
-	// After divertFor the planned link is tried again, since only load shows whether it is still slow.
-	divertFor tenths = 30
-)
-
-// tenths is a time, counted in tenths of the staleness target.
-type tenths int
-
-func (t tenths) of(target time.Duration) time.Duration { return target / 10 * time.Duration(t) }
-
-// diversion is a copy's way round a slow link.
-type diversion struct {
-	// relief is whether the route advises a move.
-	relief debounce.Value[bool]
-	// divertedTo is the site that was moved to, until divertedEnd, or "".
-	divertedTo  string
-	divertedEnd time.Duration
-	// stalling is route.View's. It compares the frontier's age with lastAge, taken at ageAt.
-	stalling       bool
-	lastAge, ageAt time.Duration
-	// sender has fed the copy since senderSince.
-	sender      string
-	senderSince time.Duration
-}
 
 // breaks is the past of the connections to one node.
 type breaks struct{ last, flappingUntil time.Duration }
@@ -62,7 +30,7 @@ func (f *flaps) noteBreak(peer *replica.Peer) {
 	at := peer.LastAlive()
 	past, brokeBefore := f.byNode[peer.Remote.Name]
 	if brokeBefore && at-past.last < f.target {
-		past.flappingUntil = at + divertFor.of(f.target)
+		past.flappingUntil = at + route.DiversionTime(f.target)
 	}
 	past.last = at
 	f.byNode[peer.Remote.Name] = past
@@ -112,34 +80,26 @@ func (t *traffic) loadOf(now time.Duration, sender replica.Identity) route.Load 
 	return route.Load{Oldest: t.last.sites[sender.Site].Oldest} // our sibling may be filling that node's share
 }
 
-// divert counts the copy in its sender's load, and takes up the route's advice once that has stood.
-func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, relief string) {
-	shared, target, age := &c.node.traffic, c.Options.Target, c.roughAge(now)
-	standing := max(divertAfter.of(target), replica.Reconnection)
-	if now-c.ageAt >= standing {
-		c.stalling = age-c.lastAge > (now-c.ageAt)/2 && now-c.senderSince > settling.of(target)
-		c.lastAge, c.ageAt = age, now
+// divert counts the copy in its sender's load, and moves it to the route's alternative once that advice has stood.
+func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, alternative string) {
+	shared, target := &c.node.traffic, c.Options.Target
+	seen := route.Import{Age: c.roughAge(now), Advised: c.importing && alternative != ""}
+	if current != nil {
+		sender := current.Peer
+		gauges := sender.Gauges(now)
+		seen.Sender = sender.Remote.Name
+		seen.Comparing = current.Receiver.State() != feed.Opening && current.Receiver.State() < feed.Streaming
+		// The sender's word waits behind the rows. If it is long in coming, so is the echo of our ping.
+		seen.Congested = gauges.RemoteCongested || gauges.Stalled || sender.Offered().Congested.Has(c.ID)
+		shared.counted.add(sender.Remote, seen.Age)
 	}
-	// A move would begin the comparison again, so one that took longer than a diversion would never end.
-	comparing := current != nil && current.Receiver.State() > feed.Opening && current.Receiver.State() < feed.Streaming
-	if comparing {
-		c.divertedEnd = now + divertFor.of(target)
-	}
-	if now >= c.divertedEnd {
-		c.divertedTo = ""
-	}
-	stood := c.relief.Follow(now, c.importing && relief != "" && !comparing, standing)
-	if current == nil {
+	due := c.diversion.Step(now, target, seen)
+	if !due || current == nil || now < shared.nextDiversion {
 		return
 	}
-	if sender := current.Peer.Remote.Name; sender != c.sender {
-		c.sender, c.senderSince = sender, now
-	}
-	shared.counted.add(current.Peer.Remote, age)
-	if stood && relief != "" && now >= shared.nextDiversion {
-		c.Log.Info("going round a slow link", "from", c.route.Current(), "to", relief)
-		c.relief, c.divertedTo, c.divertedEnd = debounce.Value[bool]{}, relief, now+divertFor.of(target)
-		shared.slowUntil[current.Peer.Remote.Name] = c.divertedEnd
-		shared.nextDiversion = now + divertAll.of(target)/time.Duration(max(shared.last.partitions, 10))
-	}
+	c.Log.Info("going round a slow link", "from", c.route.Current(), "to", alternative)
+	c.diversion.Begin(now, target, alternative)
+	shared.slowUntil[seen.Sender] = now + route.DiversionTime(target)
+	// Moves are spaced so that each shows in the ages before the next. Moving all of a relay's partitions takes one target.
+	shared.nextDiversion = now + target/time.Duration(max(shared.last.partitions, 10))
 }

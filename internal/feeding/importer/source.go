@@ -24,8 +24,8 @@ const (
 // sources is where a relay's copy takes its rows from.
 type sources struct {
 	// route is the site that the region should import from, or "".
-	route debounce.Value[string]
-	diversion
+	route     debounce.Value[string]
+	diversion route.Diversion
 	// hears is whether the origin offers this relay the partition.
 	hears bool
 	// choice decides whether this relay imports, and action is what it last decided.
@@ -64,7 +64,8 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	offers := func(peer *replica.Peer) bool { return !peer.Local() && peer.Offered().Feeds.Has(c.ID) }
 	current := c.RemoteInbound()
 	view := route.View{
-		Age: c.roughAge(now), Source: c.route.Current(), Stalling: c.stalling, Diverted: c.divertedTo,
+		Age: c.roughAge(now), Source: c.route.Current(),
+		Stalling: c.diversion.Stalling(), Congested: c.diversion.Congested(now), Diverted: c.diversion.Site(),
 		CatchingUp: c.importing && (current == nil || current.Receiver.State() != feed.CaughtUp),
 	}
 	for _, peer := range peers {
@@ -79,12 +80,12 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		c.Log.Info("route changed", "from", view.Source, "to", site)
 	}
 	// The site that was moved to may have been taking its rows from us. Going back would close that loop again.
-	if site != view.Source && view.Source == c.divertedTo {
-		c.divertedTo = ""
+	if site != view.Source && view.Source == c.diversion.Site() {
+		c.diversion.End()
 	}
 	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
 	c.stepChoice(now, peers, site, source)
-	c.divert(now, current, choice.Relief)
+	c.divert(now, current, choice.Alternative)
 
 	switch {
 	case source != nil:
@@ -170,5 +171,6 @@ func (c *relayCopy) offerOnward(now time.Duration, next *replica.Offer) {
 	if c.importing {
 		next.SetImport(c.ID, c.hops, c.offeredAge)
 		next.Feeds.AddIf(c.hops < route.MaxHops, c.ID)
+		next.Congested.AddIf(c.diversion.Congested(now), c.ID)
 	}
 }

@@ -89,6 +89,7 @@ type Conn struct {
 	inFrame          bool
 	padding          int
 	remoteBacklogged bool
+	remoteCongested  bool
 }
 
 // New returns a connection that has just opened. wake, which must not block, says that Next may have something to send.
@@ -161,6 +162,7 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 	}
 	c.remoteBacklogged = frame.Backlogged
 	c.meter.SetRemoteFrameWait(time.Duration(frame.HeldMs) * time.Millisecond)
+	c.remoteCongested = frame.Congested
 	c.ping = frame.Ping
 	c.pingArrived = now
 	for _, stream := range c.streams {

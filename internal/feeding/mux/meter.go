@@ -12,6 +12,10 @@ import (
 // paddedPing is larger than any network's packets.
 const paddedPing = 16 << 10
 
+// congestedShare is the part of its budget below which a connection with a backlog is congested.
+// A link that is merely full carries nearly all of it.
+const congestedShare = 0.75
+
 // zeros is what padding is made of. It is never written to.
 var zeros [maxTurnBytes]byte
 
@@ -23,6 +27,8 @@ type Gauges struct {
 	Late    bool
 	// RemoteBacklogged is the remote's word that its rows have long been waiting for the connection.
 	RemoteBacklogged bool
+	// RemoteCongested is its word that the connection carries much less than the budget allows.
+	RemoteCongested bool
 }
 
 // Gauges reads the connection's meter.
@@ -30,7 +36,7 @@ func (c *Conn) Gauges(now time.Duration) Gauges {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return Gauges{
-		Reading: c.meter.Read(now), Streams: len(c.streams), RemoteBacklogged: c.remoteBacklogged,
+		Reading: c.meter.Read(now), Streams: len(c.streams), RemoteBacklogged: c.remoteBacklogged, RemoteCongested: c.remoteCongested,
 		Late: slices.ContainsFunc(c.streams, func(stream *Stream) bool { return stream.late > 0 }),
 	}
 }

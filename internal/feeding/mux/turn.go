@@ -116,6 +116,7 @@ func (c *Conn) beginFrame(turn *Turn, bytesPerSecond float64) *wire.Frame {
 		frame.Echo = c.ping
 		frame.HeldMs = uint32(c.meter.FrameWait(turn.Now).Milliseconds())
 		frame.Backlogged = math.IsInf(bytesPerSecond, 1) && c.meter.Read(turn.Now).Backlogged
+		frame.Congested = c.meter.Read(turn.Now).Share() < congestedShare && !math.IsInf(bytesPerSecond, 1)
 		c.nextPing = turn.Now + PingEvery(c.options.Target)
 	}
 	size := 0

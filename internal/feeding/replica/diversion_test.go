@@ -19,7 +19,7 @@ func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
 		p, diverted := newPair(t), false
 		p.route = func(_ partition.ID, view route.View) route.Choice {
 			diverted = diverted || view.Diverted != ""
-			return route.Choice{Site: "home", Relief: "west"}
+			return route.Choice{Site: "home", Alternative: "west"}
 		}
 		p.origin.Copy(0).Commit(0, 1, []exporter.Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
 		p.run(t, 60, func(encoded []byte) []byte {
@@ -46,7 +46,7 @@ func TestADiversionEndsOnceItsSiteHasBeenLeft(t *testing.T) {
 			moves++
 			return route.Choice{Site: view.Diverted}
 		case moves == 0:
-			return route.Choice{Site: "home", Relief: "west"}
+			return route.Choice{Site: "home", Alternative: "west"}
 		}
 		return route.Choice{Site: "home"}
 	}

@@ -16,8 +16,10 @@ type Offer struct {
 	Feeds Bitmap
 	// Hears is the partitions that the origin offers to this relay.
 	Hears Bitmap
-	hops  []byte
-	ages  []uint32
+	// Congested is the partitions that come to this relay over a congested connection, at any hop.
+	Congested Bitmap
+	hops      []byte
+	ages      []uint32
 }
 
 // SetImport says that the node brings a partition into its region, after so many hops from the origin.
@@ -34,15 +36,15 @@ func (o *Offer) Hops(p partition.ID) int { return int(at(o.hops, p)) }
 func (o *Offer) Age(p partition.ID) uint32 { return at(o.ages, p) }
 
 func offerFrom(message *wire.Offer) *Offer {
-	return &Offer{Feeds: message.Feeds, Hears: message.Hears, hops: message.Hops, ages: message.Ages}
+	return &Offer{Feeds: message.Feeds, Hears: message.Hears, Congested: message.Congested, hops: message.Hops, ages: message.Ages}
 }
 
 func (o *Offer) message() *wire.Offer {
-	return &wire.Offer{Feeds: o.Feeds, Hears: o.Hears, Hops: o.hops, Ages: o.ages}
+	return &wire.Offer{Feeds: o.Feeds, Hears: o.Hears, Congested: o.Congested, Hops: o.hops, Ages: o.ages}
 }
 
 func (o *Offer) equal(other *Offer) bool {
-	return o.sameRoutes(other) && slices.Equal(o.ages, other.ages)
+	return o.sameRoutes(other) && slices.Equal(o.ages, other.ages) && bytes.Equal(o.Congested, other.Congested)
 }
 
 func (o *Offer) sameRoutes(other *Offer) bool {

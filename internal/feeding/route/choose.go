@@ -47,7 +47,9 @@ type View struct {
 	CatchingUp bool
 	// Stalling says that the frontier has lately moved at less than half the speed of time.
 	Stalling bool
-	// Diverted is an earlier Relief that the relay has taken up, or "".
+	// Congested says that some link on the way from the origin has lately carried much less than its budget, though rows were waiting.
+	Congested bool
+	// Diverted is an earlier Alternative that the relay has taken up, or "".
 	Diverted string
 }
 
@@ -55,8 +57,8 @@ type View struct {
 type Choice struct {
 	Site string
 	Wait time.Duration
-	// Relief, if set, is a site to divert the partition to, because its source is slow.
-	Relief string
+	// Alternative, if set, is a site to divert the partition to, because its source is slow.
+	Alternative string
 }
 
 // Choose says where a region should take a partition from. Ask again as the view changes.
@@ -64,10 +66,10 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
 	c.passOverSilent()
-	relief := c.relief()
+	alternative := c.alternative()
 	c.passOverFlapping()
 	site := c.best()
-	return Choice{Site: site, Wait: c.wait(site), Relief: relief}
+	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative}
 }
 
 type chooser struct {

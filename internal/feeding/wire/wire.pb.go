@@ -52,7 +52,9 @@ type Frame struct {
 	// Set with a ping, if it is long: how many milliseconds the sender's frames have lately waited for its budget.
 	HeldMs uint32 `protobuf:"varint,123,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// Ignored. It loads a connection, to show what that can carry.
-	Padding       []byte `protobuf:"bytes,122,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,122,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Set with a ping, between sites: rows are waiting, and yet the connection carries much less than the budget allows.
+	Congested     bool `protobuf:"varint,130,opt,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Frame) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Frame) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 // Health is a health.Report, which explains its fields.
@@ -428,7 +437,9 @@ type Offer struct {
 	// For each partition that a relay feeds, its frontier's age in hundredths of the staleness target.
 	Ages []uint32 `protobuf:"varint,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	// A bit for each partition that the origin offers to this relay.
-	Hears         []byte `protobuf:"bytes,4,opt,name=hears,proto3" json:"hears,omitempty"`
+	Hears []byte `protobuf:"bytes,4,opt,name=hears,proto3" json:"hears,omitempty"`
+	// A bit for each partition that comes to this relay over a congested connection, at any hop.
+	Congested     []byte `protobuf:"bytes,130,opt,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +498,13 @@ func (x *Offer) GetAges() []uint32 {
 func (x *Offer) GetHears() []byte {
 	if x != nil {
 		return x.Hears
+	}
+	return nil
+}
+
+func (x *Offer) GetCongested() []byte {
+	if x != nil {
+		return x.Congested
 	}
 	return nil
 }
@@ -2853,7 +2871,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xad\x03\n" +
+	"wire.proto\x12\ffreshet.wire\"\xcc\x03\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -2869,7 +2887,8 @@ const file_wire_proto_rawDesc = "" +
 	"backlogged\x18y \x01(\bR\n" +
 	"backlogged\x12\x17\n" +
 	"\aheld_ms\x18{ \x01(\rR\x06heldMs\x12\x18\n" +
-	"\apadding\x18z \x01(\fR\apadding\"\xc3\x01\n" +
+	"\apadding\x18z \x01(\fR\apadding\x12\x1d\n" +
+	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\"\xc3\x01\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -2891,12 +2910,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +
 	"\bborrowed\x18\x03 \x01(\bR\bborrowed\x12\x16\n" +
-	"\x06lender\x18K \x01(\tR\x06lender\"[\n" +
+	"\x06lender\x18K \x01(\tR\x06lender\"z\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\fR\x05hears\"\xb7\b\n" +
+	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
+	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xb7\b\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +

@@ -17,7 +17,7 @@ func through(plan *Plan) (p partition.ID, standIns []string) {
 	return p, standIns
 }
 
-func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
+func TestASlowLinkIsLeftOnlyForOneThatDoesBetter(t *testing.T) {
 	const fresh, backlog, full, late = time.Second, 9 * time.Minute, 610 * time.Second, 13 * time.Minute
 	for name, c := range map[string]struct {
 		egress float64
@@ -37,17 +37,17 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		plan := NewPlan(mesh(4, c.egress, even))
 		p, _ := through(plan)
 		view := View{
-			Age: c.own, Source: "r0", Stalling: true,
+			Age: c.own, Source: "r0", Stalling: true, Congested: true,
 			Offers: []Offer{
 				{Site: origin, Load: Load{2, c.fromOrigin}},
 				{Site: "r0", Hops: 1, Age: c.offered, Load: Load{3, c.own}},
 				{Site: "r2", Hops: 2, Age: c.offered, Load: Load{3, c.fromR2}},
 			},
 		}
-		if choice := plan.Choose("r1", p, view); choice.Relief != c.want || choice.Site != "r0" {
-			t.Errorf("%s: %+v, want relief from %q", name, choice, c.want)
+		if choice := plan.Choose("r1", p, view); choice.Alternative != c.want || choice.Site != "r0" {
+			t.Errorf("%s: %+v, want the alternative %q", name, choice, c.want)
 		}
-		if view.Stalling = false; c.own == late && c.fromR2 == backlog && plan.Choose("r1", p, view).Relief != "" {
+		if view.Stalling = false; c.own == late && c.fromR2 == backlog && plan.Choose("r1", p, view).Alternative != "" {
 			t.Errorf("%s: it left a link that was holding its own for one that is full", name)
 		}
 		if view.Diverted = "r2"; plan.Choose("r1", p, view).Site != "r2" {
@@ -56,6 +56,23 @@ func TestOnlyALinkThatDoesBetterRelievesASlowOne(t *testing.T) {
 		if view.Diverted = "r3"; plan.Choose("r1", p, view).Site != "r0" {
 			t.Errorf("%s: a diversion outlived its offer", name)
 		}
+	}
+}
+
+// After a cut, a sound link's frontier is a target old until its backlog has gone.
+func TestALinkThatIsMerelyFullKeepsItsPartitions(t *testing.T) {
+	plan := NewPlan(mesh(4, 0, even))
+	p, _ := through(plan)
+	view := View{
+		Age: 10 * time.Minute, Source: "r0", Stalling: true,
+		Offers: []Offer{{Site: origin}, {Site: "r0", Hops: 1, Load: Load{3, 10 * time.Minute}}},
+	}
+	if choice := plan.Choose("r1", p, view); choice.Alternative != "" {
+		t.Errorf("it left a link that carries all its budget: %+v", choice)
+	}
+	view.Congested = true
+	if choice := plan.Choose("r1", p, view); choice.Alternative != origin {
+		t.Errorf("it stayed on a congested link: %+v", choice)
 	}
 }
 
