@@ -41,7 +41,7 @@ type Peer struct {
 	// Only Tick uses this. It says that some session from the peer has not caught up yet.
 	catchingUp bool
 	// Only Receive uses this.
-	decoder coding.Decoder
+	dispatcher Dispatcher
 	// Only Next uses these.
 	scratch     feed.Scratch
 	catalogSent *catalog.Catalog
@@ -55,9 +55,24 @@ type Peer struct {
 	healthSent    *health.Report
 }
 
+// Dispatcher decides where a connection's messages are handled. It must call each handle once, with a decoder
+// that nothing else is using. It may do so later and in another goroutine, but a partition's calls must keep their
+// order and not overlap. Partitions are independent of each other, and a frame's header may come early.
+type Dispatcher interface {
+	Dispatch(p partition.ID, handle func(*coding.Decoder))
+}
+
+// inPlace handles each message before Receive returns.
+type inPlace struct{ decoder coding.Decoder }
+
+func (d *inPlace) Dispatch(_ partition.ID, handle func(*coding.Decoder)) { handle(&d.decoder) }
+
+// SetDispatcher comes before the first Receive. Without it, each message is handled before Receive returns.
+func (p *Peer) SetDispatcher(dispatcher Dispatcher) { p.dispatcher = dispatcher }
+
 // Connect adds a peer. wake, which must not block, says that Next may have something to send.
 func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
-	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now}
+	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
@@ -206,10 +221,11 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 			hooks.ReadHeader(now, p.Peer, frame)
 		}
 	}
-	context := feed.Context{Now: now, PingSent: pingSent, Decoder: &p.decoder}
 	for _, message := range frame.Messages {
 		if c := p.node.Copy(partition.ID(message.Partition)); c != nil {
-			c.handle(p.Peer, context, frame.Incarnation, message)
+			p.dispatcher.Dispatch(partition.ID(message.Partition), func(decoder *coding.Decoder) {
+				c.handle(p.Peer, feed.Context{Now: now, PingSent: pingSent, Decoder: decoder}, frame.Incarnation, message)
+			})
 		} else if message.GetSubscribe() != nil {
 			refusal := endMessage()
 			refusal.Partition, refusal.Session = message.Partition, message.Session

@@ -45,6 +45,7 @@ type Remote struct{ Name, Site, Address string }
 
 // peer is the replica's end of one connection. See [replica.Peer].
 type peer interface {
+	SetDispatcher(replica.Dispatcher)
 	Receive(now time.Duration, frame []byte) error
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
 	RestUntil() time.Duration

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -77,11 +78,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send()) })
-	socket.fail(readFrames(socket.stream(), func(frame []byte) error {
-		now := clock.Now()
-		defer x.Chores.Done(now)
-		return s.peer.Receive(now, frame)
-	}))
+	socket.fail(s.receive(x.Chores, remote))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
 		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)
@@ -110,6 +107,24 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 		}
 		close(s.ended)
 	}, nil
+}
+
+// receive takes in frames until the connection fails.
+func (s *session) receive(chores *chore.Pacer, remote replica.Identity) error {
+	count := workersForCores()
+	if remote.Role == replica.Host {
+		count = 0 // a host sends few rows, and must not be able to keep more than one core busy
+	}
+	workers := newWorkers(count)
+	defer workers.close()
+	s.peer.SetDispatcher(workers)
+	return readFrames(s.socket.stream(), func(frame []byte) error {
+		began := clock.Now()
+		err := s.peer.Receive(began, frame)
+		workers.frameRead(began, clock.Now())
+		chores.Done(began)
+		return err
+	})
 }
 
 // readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.

@@ -1,0 +1,106 @@
+package link
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// One core decodes and applies about a million rows a second. A host of a large model can be sent that many, and
+// all over one connection while a relay is down. So a connection that keeps its reader busy shares out its messages.
+
+const (
+	// mostWorkers bounds a connection's workers. It also has no more than one for every two cores.
+	mostWorkers = 4
+	// workerQueue messages may wait for each worker. After that the reader waits, and so does the sender.
+	workerQueue = 16
+	// loadWindow is the time over which a connection's load is measured.
+	loadWindow = 100 * time.Millisecond
+)
+
+// workers handles one connection's messages, those of each partition in order. While they take under half
+// a core it does so in the reader's own goroutine, which spares each the waking of another.
+//
+// Only the reader may call its methods.
+type workers struct {
+	all     []*worker
+	decoder coding.Decoder // the reader's
+	running sync.WaitGroup
+
+	// shared says that messages go to the workers. It is chosen again at the end of each window.
+	shared      bool
+	windowBegan time.Duration
+	worked      atomic.Int64 // in this window, by the reader and the workers together
+}
+
+// worker serves the partitions whose number, modulo the number of workers, is its own.
+type worker struct {
+	queue chan func(*coding.Decoder) // nil until the worker is needed
+	// pending counts the messages that it has been given and has not finished.
+	pending atomic.Int32
+}
+
+// workersForCores returns how many workers a connection may have on this machine.
+func workersForCores() int { return min(runtime.GOMAXPROCS(0)/2, mostWorkers) }
+
+func newWorkers(count int) *workers {
+	w := &workers{windowBegan: clock.Now()}
+	for range count {
+		w.all = append(w.all, new(worker))
+	}
+	return w
+}
+
+// Dispatch implements [replica.Dispatcher].
+func (w *workers) Dispatch(p partition.ID, handle func(*coding.Decoder)) {
+	if len(w.all) < 2 {
+		handle(&w.decoder)
+		return
+	}
+	chosen := w.all[int(p)%len(w.all)]
+	if !w.shared && chosen.pending.Load() == 0 {
+		handle(&w.decoder)
+		return
+	}
+	if chosen.queue == nil {
+		chosen.queue = make(chan func(*coding.Decoder), workerQueue)
+		w.running.Go(func() { w.serve(chosen) })
+	}
+	chosen.pending.Add(1)
+	chosen.queue <- handle
+}
+
+func (w *workers) serve(self *worker) {
+	var decoder coding.Decoder
+	for handle := range self.queue {
+		began := clock.Now()
+		handle(&decoder)
+		w.worked.Add(int64(clock.Now() - began))
+		self.pending.Add(-1)
+	}
+}
+
+// frameRead says that the reader has spent the time from began to now on a frame.
+func (w *workers) frameRead(began, now time.Duration) {
+	worked := time.Duration(w.worked.Add(int64(now - began)))
+	if window := now - w.windowBegan; window >= loadWindow {
+		w.shared = worked > window/2
+		w.windowBegan = now
+		w.worked.Store(0)
+	}
+}
+
+// close waits until every message has been handled.
+func (w *workers) close() {
+	for _, each := range w.all {
+		if each.queue != nil {
+			close(each.queue)
+		}
+	}
+	w.running.Wait()
+}

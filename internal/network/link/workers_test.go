@@ -1,0 +1,55 @@
+package link
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+func TestAPartitionsMessagesKeepTheirOrderAsWorkersComeAndGo(t *testing.T) {
+	const partitions = 7
+	w, random := newWorkers(3), rand.New(rand.NewPCG(1, 2))
+	var sent, handled [partitions]int
+	for range 50_000 {
+		if random.IntN(20) == 0 {
+			w.shared = !w.shared
+		}
+		p := random.IntN(partitions)
+		number := sent[p]
+		sent[p]++
+		w.Dispatch(partition.ID(p), func(*coding.Decoder) {
+			if runtime.Gosched(); handled[p] != number {
+				t.Errorf("partition %d handled message %d in place of %d", p, number, handled[p])
+			}
+			handled[p] = number + 1
+		})
+	}
+	w.close()
+	if handled != sent {
+		t.Errorf("handled %v of %v", handled, sent)
+	}
+}
+
+func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {
+	w := newWorkers(2)
+	defer w.close()
+	now := w.windowBegan + loadWindow
+	w.frameRead(now-loadWindow/4, now)
+	inPlace := false
+	if w.Dispatch(0, func(*coding.Decoder) { inPlace = true }); !inPlace {
+		t.Fatal("a quiet connection's message was not handled at once")
+	}
+
+	w.frameRead(now, now+loadWindow)
+	// Each waits for the other, so this ends only if they run side by side, with decoders of their own.
+	decoders := make(chan *coding.Decoder)
+	w.Dispatch(0, func(own *coding.Decoder) { decoders <- own })
+	w.Dispatch(1, func(own *coding.Decoder) {
+		if own == <-decoders {
+			t.Error("two workers share a decoder")
+		}
+	})
+}
