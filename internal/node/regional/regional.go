@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
@@ -119,6 +120,7 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.Exchange.Run(ctx, n.options.Port.Feeds) })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
+	tasks.Go(func() error { headroom.Trim(ctx); return nil })
 	saverEnded := make(chan struct{})
 	go func() {
 		n.keepSaved(ctx)

@@ -1,0 +1,36 @@
+package headroom
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// trimEvery is how often Trim looks at the heap.
+const trimEvery = time.Second
+
+// Trim gives back the heap that a burst has left unused, until ctx ends. After a
+// first load that is tens of megabytes, which Go by itself returns slowly and only in part.
+func Trim(ctx context.Context) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	var before uint64
+	for range clock.Ticks(ctx, trimEvery) {
+		metrics.Read(samples)
+		free, live, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if worthTrimming(free, live, allocated-before) {
+			debug.FreeOSMemory()
+		}
+		before = allocated
+	}
+}
+
+// worthTrimming weighs the free heap against what was allocated since the last look. Trimming
+// costs a collection, and memory that is about to be used again would only have to be faulted back in.
+func worthTrimming(free, live, allocated uint64) bool {
+	return free > 2*allocated+live/50+leastBytes
+}
