@@ -54,7 +54,9 @@ type Context struct {
 	Back    *Feed
 	Decoder *coding.Decoder
 
-	ahead decodedBlock
+	// decoded and compared are the work that Prepare has done, if any.
+	decoded  decodedBlock
+	compared comparedDigests
 }
 
 // Subscribe begins a session, and returns its first message.
@@ -88,7 +90,7 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 			return nil, err
 		}
 		r.audited = body.Digests.Scope.GetValues()
-		return differences(r.partition.Rows, table, body.Digests)
+		return r.compare(context, table, body.Digests)
 	case *wire.Message_Rows:
 		return nil, r.applyRows(context, body.Rows)
 	case *wire.Message_Forwarded:

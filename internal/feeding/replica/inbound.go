@@ -115,8 +115,8 @@ func (c *Copy) Unsubscribe(in *Inbound) {
 
 // handle takes one message from a peer.
 func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
-	if feed.HasBlock(message) {
-		context = c.decodeAhead(peer, context, message)
+	if feed.CanPrepare(message) {
+		context = c.prepare(peer, context, message)
 	}
 	c.Lock()
 	defer c.Unlock()
@@ -153,16 +153,16 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	}
 }
 
-// decodeAhead decodes a block under the read lock, so that lookups need not wait for it.
-// Only the peer's own connection decodes for its session, one message at a time.
-func (c *Copy) decodeAhead(peer *Peer, context feed.Context, message *wire.Message) feed.Context {
+// prepare does what it can of a message's work under the read lock, so that lookups need not wait for that.
+// A session's messages are handled one at a time, so nothing else is using its receiver.
+func (c *Copy) prepare(peer *Peer, context feed.Context, message *wire.Message) feed.Context {
 	c.RLock()
 	defer c.RUnlock()
 	in := c.InboundFrom(peer)
 	if c.closed || in == nil || in.Number != message.Session {
 		return context
 	}
-	return in.Receiver.DecodeAhead(context, message)
+	return in.Receiver.Prepare(context, message)
 }
 
 func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation uint64, message *wire.Message) error {

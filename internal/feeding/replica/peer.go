@@ -79,8 +79,9 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 		Partitions: n.options.Partitions, Target: n.options.Target,
 		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions,
 	}
+	// Any node of a region may answer lookups. Between sites, small frames would cost too many bytes.
+	options.Serving = remote.Role == Host || remote.Role == Relay && p.Local()
 	if remote.Role == Host {
-		options.Serving = true
 		options.MaxReport = MaxHostReport
 	}
 	p.Conn = mux.New(now, options, endpoint{p}, wake)

@@ -42,7 +42,7 @@ func TestABlockDecodedAheadIsJudgedByTheRowsHeldWhenItIsApplied(t *testing.T) {
 			block := new(coding.Encoder).Append(nil, deltaTable, []coding.Change{change})
 			message := &wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Table: uint64(deltaTable), Block: block}}}
 
-			context = receiver.DecodeAhead(context, message)
+			context = receiver.Prepare(context, message)
 			if !bytes.Equal(p.Rows.Get(table, key).Value, c.before) {
 				t.Fatal("decoding changed the row")
 			}
@@ -61,9 +61,24 @@ func TestABlockDecodedAheadIsNotDecodedAgain(t *testing.T) {
 	receiver, _ := p.Subscribe()
 	change := coding.Change{Row: row.Row{Key: 1, Version: 1, Value: make([]byte, deltaTable.Width())}}
 	block := &wire.Rows{Table: uint64(deltaTable), Block: new(coding.Encoder).Append(nil, deltaTable, []coding.Change{change})}
-	context := receiver.DecodeAhead(Context{Decoder: new(coding.Decoder)}, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
+	context := receiver.Prepare(Context{Decoder: new(coding.Decoder)}, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
 	block.Block[0]++ // a second decoding would fail the checksum
 	if rows, err := receiver.decode(context, table, block); err != nil || len(rows) != 1 {
 		t.Errorf("got %d rows and %v", len(rows), err)
+	}
+}
+
+func TestAComparisonIsAnsweredFromTheRowsHeldWhenItIsHandled(t *testing.T) {
+	p := newDeltaPair(t).to
+	table := p.Rows.Table(deltaTable)
+	receiver, _ := p.Subscribe()
+	ofNoRows := &wire.Digests{Table: uint64(deltaTable), Prefixes: []uint64{0}, Sums: []uint64{0}}
+	context := receiver.Prepare(Context{}, &wire.Message{Body: &wire.Message_Digests{Digests: ofNoRows}})
+	if answer, err := receiver.compare(context, table, ofNoRows); err != nil || answer != context.compared.answer {
+		t.Errorf("the prepared answer was not used: %v", err)
+	}
+	p.Merge(table, row.Row{Key: 1, Version: 1}, Arrival{})
+	if answer, err := receiver.compare(context, table, ofNoRows); err != nil || len(answer.Keys) != 1 {
+		t.Errorf("got %v and %v, which leave out a row that arrived meanwhile", answer, err)
 	}
 }
