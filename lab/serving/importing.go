@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/scenario"
@@ -97,6 +99,7 @@ func (m *importing) compareAll(ctx context.Context) error {
 func (m *importing) compare(ctx context.Context, name string, backlog bool, work chore) error {
 	var plain, relay latencies
 	m.say("%s:", name)
+	busyBefore, stolenBefore := machineTime()
 	for range m.Rounds {
 		if backlog {
 			if err := m.buildBacklog(ctx); err != nil {
@@ -116,7 +119,22 @@ func (m *importing) compare(ctx context.Context, name string, backlog bool, work
 	}
 	m.say("all rounds, %s: p99 is %v on the plain host and %v on the relay, which is %.2f times", name,
 		plain.quantile(0.99).Round(time.Microsecond), relay.quantile(0.99).Round(time.Microsecond), float64(relay.quantile(0.99))/float64(plain.quantile(0.99)))
+	busy, stolen := machineTime()
+	if share := (stolen - stolenBefore) / (busy - busyBefore); share > 0.01 {
+		m.say("note: this virtual machine waited for a real core %.0f%% as long as it ran, which inflates every p99", 100*share)
+	}
 	return nil
+}
+
+// machineTime returns the seconds that all cores have worked, and those that a hypervisor has kept from them. Without /proc both are zero.
+func machineTime() (busy, stolen float64) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := files.Stat()
+	total := stat.CPUTotal
+	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ, total.Steal
 }
 
 // takeTurn gives a node the cores under test, and times its lookups.

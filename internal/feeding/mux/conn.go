@@ -14,6 +14,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,9 @@ type Conn struct {
 	quietUntil time.Duration
 	// heard is when the last frame arrived.
 	heard atomic.Int64
+
+	// bulk is for ReceivedBulk. Only Receive writes it.
+	bulk bool
 
 	// Only Next uses these.
 	credit layerCredit
@@ -143,6 +147,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if c.outboxOverflows() {
 		return errors.New(c.options.Name + " asks faster than it reads the answers")
 	}
+	c.bulk = slices.ContainsFunc(frame.Messages, isBulk)
 	pingSent := frontier.Never
 	if frame.Echo != 0 {
 		pingSent = c.SentAt(frame.Echo)
@@ -168,6 +173,18 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 	for _, stream := range c.streams {
 		c.enqueue(stream, RowLane)
 	}
+}
+
+// ReceivedBulk reports whether the last frame was part of a comparison or a catch-up. Inside a region such frames
+// come as fast as they are read, whereas forwarded blocks come at the pace of the link. Call it after Receive.
+func (c *Conn) ReceivedBulk() bool { return c.bulk }
+
+func isBulk(message *wire.Message) bool {
+	switch message.Body.(type) {
+	case *wire.Message_Rows, *wire.Message_Piece, *wire.Message_Digests, *wire.Message_Differences, *wire.Message_Check, *wire.Message_Checked:
+		return true
+	}
+	return false
 }
 
 // PingAt returns the ping that stands for a time.

@@ -1,5 +1,5 @@
-// Package chore keeps a host's other work, which is taking in rows and saving
-// them, out of the way of its lookups.
+// Package chore keeps a host's other work, which is catching up, comparing rows
+// and saving them, out of the way of its lookups.
 //
 // Neither Go nor the kernel knows that a lookup is more urgent. A thread that
 // never sleeps holds its core for milliseconds while a lookup waits behind it,
@@ -32,6 +32,8 @@ const (
 // Pacer paces all the chores of one host. It is safe for concurrent use, and a nil Pacer holds nothing back.
 type Pacer struct {
 	lookedUp atomic.Int64 // when, by clock.Now
+	// unrested is the time that DoneWithoutRest has counted since the last piece of other work.
+	unrested atomic.Int64
 
 	mu    sync.Mutex // held through a rest, so that all chores share it
 	shift shift
@@ -54,9 +56,17 @@ func (p *Pacer) Done(began time.Duration) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.shift.work(now, now-began) {
+	if p.shift.work(now, now-began+time.Duration(p.unrested.Swap(0))) {
 		time.Sleep(rest)
 		p.shift.rested = clock.Now()
+	}
+}
+
+// DoneWithoutRest follows a piece of work that must not be delayed. It counts
+// towards the stint, or a host that is busy with such work would seem to have time to spare.
+func (p *Pacer) DoneWithoutRest(began time.Duration) {
+	if p != nil {
+		p.unrested.Add(int64(clock.Now() - began))
 	}
 }
 

@@ -47,6 +47,7 @@ type Remote struct{ Name, Site, Address string }
 type peer interface {
 	SetDispatcher(replica.Dispatcher)
 	Receive(now time.Duration, frame []byte) error
+	ReceivedBulk() bool
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
 	RestUntil() time.Duration
 	Weight() int

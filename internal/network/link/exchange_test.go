@@ -71,6 +71,8 @@ func (p *talk) Next(now time.Duration, dst []byte, _ float64) []byte {
 
 func (p *talk) SetDispatcher(replica.Dispatcher) {}
 
+func (p *talk) ReceivedBulk() bool { return true }
+
 func (p *talk) Receive(_ time.Duration, frame []byte) error {
 	if p.heard++; binary.BigEndian.Uint64(frame) != p.heard || !bytes.HasPrefix(filler, frame[8:]) {
 		p.damaged.Store(true)

@@ -122,7 +122,13 @@ func (s *session) receive(chores *chore.Pacer, remote replica.Identity) error {
 		began := clock.Now()
 		err := s.peer.Receive(began, frame)
 		workers.frameRead(began, clock.Now())
-		chores.Done(began)
+		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
+		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
+		if s.socket.lane == nil && s.peer.ReceivedBulk() {
+			chores.Done(began)
+		} else {
+			chores.DoneWithoutRest(began)
+		}
 		return err
 	})
 }
