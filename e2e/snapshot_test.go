@@ -17,14 +17,18 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 // model is the live rows of a cluster.
 type model map[rowName]state
 
-func (c cluster) model() model {
+func (c cluster) model() model { return c.list(c.origin()) }
+
+// list returns all the rows of an origin, or of what stands in for one.
+func (c cluster) list(origin snapshot.Source) model {
 	c.t.Helper()
-	origin, all := c.origin(), model{}
+	all := model{}
 	for _, table := range origin.Tables() {
 		for p := range origin.Partitions() {
 			for request := (&freshetv1.ListRequest{Table: table.Name, Partition: uint32(p)}); request != nil; {
