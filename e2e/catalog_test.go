@@ -184,7 +184,7 @@ func TestHostsTakeTheirBoundAndTheirRelaysFromTheOrigin(t *testing.T) {
 	c := start(t, plan)
 	host, relays := c.Hosts[0], c.Relays["europe"]
 	listed := func(relay *local.Process) string {
-		return fmt.Sprintf("{name: %s, address: %q}", relay.Name, relay.Address)
+		return fmt.Sprintf("{name: %s, address: %q,", relay.Name, relay.Address)
 	}
 	wrong := []string{"bound: 8s", "bound: off", listed(relays[0]), listed(relays[1]), listed(relays[1]), listed(relays[0])}
 	c.restartEdited(slices.Concat(c.Origins[:1], relays[:1]), wrong...)

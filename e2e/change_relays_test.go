@@ -77,9 +77,7 @@ func (c cluster) awaitNoWarnings() {
 }
 
 func TestEveryRelayIsReplacedWhileTheRegionServes(t *testing.T) {
-	plan := smallest()
-	plan.Dedicated = false
-	c := start(t, plan)
+	c := start(t, smallest())
 	finish := c.underLoad()
 	host, old, whole := c.Hosts[0], c.Relays["europe"], partition.Shard{Count: 1}
 

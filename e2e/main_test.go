@@ -80,9 +80,9 @@ tables:
   - {name: ads, format: int8, dimension: 24, weight: 2}
   - {name: tower, format: fp32, dense: true}`
 
-// smallest is the least that is still a cluster.
+// smallest is the least that has every kind of node: two relays that serve, and a plain host.
 func smallest() local.Plan {
-	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Dedicated: true, Budget: 1e9, TLS: true, Settings: settings}
+	return local.Plan{Origins: 3, Regions: []string{"europe"}, Shards: 1, Copies: 1, Budget: 1e9, TLS: true, Settings: settings}
 }
 
 // cluster is a running cluster whose failures fail a test.

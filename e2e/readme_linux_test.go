@@ -91,7 +91,7 @@ func followTheGuide(t *testing.T) guide {
 		"origin --tls certs/origin/origin-3 --config freshet.yaml --name origin-3",
 		"relay --tls certs/relay/home-1 --config freshet.yaml --name home-1",
 		"relay --tls certs/relay/home-2 --config freshet.yaml --name home-2",
-		"host --tls certs/host/home --region home --shard 0/1 --relay 10.0.0.1:7401,10.0.0.2:7401 --listen 10.0.0.2:7402",
+		"host --tls certs/host/home --region home --shard 0/1 --relay 10.0.0.1:7401,10.0.0.2:7401 --listen 10.0.0.3:7402",
 	} {
 		node := g.freshet(fmt.Sprintf("%s --data data-%d --log-level error", line, number))
 		node.Stderr = t.Output()

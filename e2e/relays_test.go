@@ -13,7 +13,7 @@ import (
 // No other node has heard of the new relay, which is the worst order in which to add one.
 func TestRelaysMakeRoomForOneThatTheirFileDoesNotList(t *testing.T) {
 	plan := smallest()
-	plan.TLS = false
+	plan.TLS, plan.Dedicated = false, true
 	c := start(t, plan)
 	address, err := local.FreeAddress()
 	c.must(err)

@@ -10,7 +10,7 @@ import (
 
 func TestARegionOfOnlyRelaysServesThroughARollingRestart(t *testing.T) {
 	plan := smallest()
-	plan.Shards, plan.Copies, plan.Dedicated = 2, 0, false
+	plan.Shards, plan.Copies = 2, 0
 	c := start(t, plan)
 	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
 	c.must(trainer.step(c.ctx))

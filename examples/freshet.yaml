@@ -1,5 +1,5 @@
 # A training site and two regions. Give every origin node and relay a copy, start them, and run `freshet init`.
-# Budgets, weights and precisions can be edited, and tables added, while the nodes run.
+# Budgets, weights and precisions can be edited, and tables and relays added, while the nodes run.
 cluster: ranking
 
 staleness:
@@ -18,16 +18,17 @@ origin:
     - {name: origin-2, address: "10.0.0.2:7400"}
     - {name: origin-3, address: "10.0.0.3:7400"}
 
-# Hosts are not listed. Each joins by naming its region, its shard and a relay.
+# Two hosts of each shard are its relays, which also bring its rows into the region. Shard 0/1 is the whole model.
+# The other hosts are not listed. Each joins by naming its region, its shard and a relay.
 regions:
   - name: europe
     relays:
-      - {name: europe-1, address: "10.1.0.1:7400"}
-      - {name: europe-2, address: "10.1.0.2:7400"}
+      - {name: europe-1, address: "10.1.0.1:7400", shard: 0/1}
+      - {name: europe-2, address: "10.1.0.2:7400", shard: 0/1}
   - name: asia
     relays:
-      - {name: asia-1, address: "10.2.0.1:7400"}
-      - {name: asia-2, address: "10.2.0.2:7400"}
+      - {name: asia-1, address: "10.2.0.1:7400", shard: 0/1}
+      - {name: asia-2, address: "10.2.0.2:7400", shard: 0/1}
 
 # A budget holds in each direction, and counts every byte on the wire.
 links:

@@ -1,6 +1,7 @@
 # Run one Prometheus in each site, for that site's nodes: a scrape across a link is outside
 # every budget, and a region that is cut off must still be able to raise an alarm.
 #
+# A relay that serves belongs to the job freshet-relay, and has a host's metrics too.
 # alerts.yaml needs these three job names, and a site label. A file of targets looks like:
 #   - {targets: ["10.1.0.1:7400", "10.1.0.2:7400"], labels: {site: europe}}
 global:

@@ -48,6 +48,12 @@ func (r *relay) describeCluster(request *freshetv1.DescribeRequest) (*freshetv1.
 	return description, nil
 }
 
+// regionsHosts lists the hosts of the region, or none while the relay cannot describe it.
+func (r *relay) regionsHosts() []*freshetv1.Host {
+	description, _ := r.Describe(context.Background(), &freshetv1.DescribeRequest{WithoutTables: true})
+	return description.GetHosts()
+}
+
 // calledAsHost reports whether the caller wants a host. Clients call a node by the name of the role that they expect.
 func calledAsHost(ctx context.Context) bool {
 	return slices.Contains(metadata.ValueFromIncomingContext(ctx, ":authority"), trust.Host.ServerName())

@@ -132,7 +132,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 		serving = &status.Serving{Shard: r.self.Shard, Ready: r.lookups.Ready}
 	}
 	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), cluster.Partitions, serving)
-	listener.Metrics.MustRegister(r.monitor.Gauge())
+	listener.Metrics.MustRegister(r.monitor.Gauge(r.regionsHosts))
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
 
 	ctx, finish := context.WithCancel(context.WithoutCancel(stop))

@@ -6,7 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
@@ -57,7 +59,21 @@ func (o *Origin) Gauges() (gauges []prometheus.Collector) {
 	return gauges
 }
 
-// Gauge returns the count of the relay's partitions whose rows cannot be looked up.
-func (r *Relay) Gauge() prometheus.Collector {
-	return gaugeOf("partitions_unserved", "Partitions of this relay that no ready host holds.", nil, func() float64 { return float64(r.unserved.Load()) })
+// Gauge returns the count of the relay's partitions whose rows cannot be looked up. A partition that none
+// of its own hosts serves may be served by another relay, so it then asks for all the hosts of the region.
+func (r *Relay) Gauge(regionsHosts func() []*freshetv1.Host) prometheus.Collector {
+	return gaugeOf("partitions_unserved", "Partitions of this relay that no ready host holds.", nil, func() float64 {
+		own := r.unserved.Load()
+		if own == nil || len(*own) == 0 {
+			return 0
+		}
+		unserved := slices.Clone(*own)
+		for _, host := range regionsHosts() {
+			if host.Ready && host.ShardIndex < host.ShardCount {
+				first, end := partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(r.partitions)
+				unserved = slices.DeleteFunc(unserved, func(p partition.ID) bool { return first <= p && p < end })
+			}
+		}
+		return float64(len(unserved))
+	})
 }

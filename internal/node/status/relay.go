@@ -20,7 +20,8 @@ type Relay struct {
 	serving    *Serving
 	links      linkTrends
 	audits     auditLog
-	unserved   atomic.Int64
+	// unserved lists the partitions of the relay that none of its own hosts serves.
+	unserved atomic.Pointer[[]partition.ID]
 
 	mu    sync.Mutex // guards hosts
 	hosts roster
@@ -74,7 +75,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name)}
 	served := r.hosts.served(now, r.partitions)
-	var unserved int64
+	var unserved []partition.ID
 	for _, held := range state.Copies {
 		said.Partitions = append(said.Partitions, uint32(held.Partition))
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
@@ -82,10 +83,10 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 		said.Ready = append(said.Ready, held.NotReady == nil)
 		said.Served = append(said.Served, served[held.Partition])
 		if !served[held.Partition] {
-			unserved++
+			unserved = append(unserved, held.Partition)
 		}
 	}
-	r.unserved.Store(unserved)
+	r.unserved.Store(&unserved)
 	return said
 }
 

@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer os.RemoveAll(folder)
 
-	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 2, Dedicated: true, Budget: loadBudget, Cuttable: true, Settings: settings(options.Precision)}
+	plan := local.Plan{Binary: options.Binary, Folder: folder, Origins: 3, Shards: 2, Copies: 1, Budget: loadBudget, Cuttable: true, Settings: settings(options.Precision)}
 	for _, region := range regions {
 		plan.Regions = append(plan.Regions, region.name)
 	}
@@ -91,8 +91,8 @@ func Run(ctx context.Context, options Options) error {
 		pageURL: "http://" + listener.Addr().String(), trainer: &meter{}, readers: map[string]*meter{},
 	}
 	defer d.stop()
-	fmt.Fprintf(d.Output, "Started %d origin nodes, and %d regions of 2 relays and %d hosts each, in %s\n",
-		plan.Origins, len(regions), plan.Shards*plan.Copies, folder)
+	fmt.Fprintf(d.Output, "Started %d origin nodes, and %d regions of %d shards, each with 2 relays that serve and a plain host, in %s\n",
+		plan.Origins, len(regions), plan.Shards, folder)
 
 	if err := d.setUp(ctx); ctx.Err() != nil {
 		return nil
