@@ -48,6 +48,8 @@ type discovery struct {
 	// cluster is the id of the cluster that the reader stays with, or nil until a relay has told it one.
 	// It is read by every lookup.
 	cluster atomic.Pointer[string]
+	// given is the addresses of the relays that the caller named. Unlike the others, they are never forgotten.
+	given   []string
 	relays  map[string]*grpc.ClientConn // by address
 	servers map[string]*server          // by address
 }
@@ -87,6 +89,7 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 			return nil, err
 		}
 	}
+	d.forgetRemovedRelays(descriptions)
 	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
 		server := d.servers[address]
 		if now.Sub(server.listed) > forgetAfter {
@@ -100,6 +103,23 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 		}
 	}
 	return view, nil
+}
+
+// forgetRemovedRelays stops asking the relays that none lists any more. Each refresh would wait for one whose machine is gone.
+func (d *discovery) forgetRemovedRelays(descriptions []*freshetv1.DescribeResponse) {
+	wanted := slices.Clone(d.given)
+	for _, description := range descriptions {
+		for _, relay := range description.Relays {
+			wanted = append(wanted, relay.Address)
+		}
+	}
+	slices.Sort(wanted)
+	for address, connection := range d.relays {
+		if _, found := slices.BinarySearch(wanted, address); !found {
+			connection.Close()
+			delete(d.relays, address)
+		}
+	}
 }
 
 // ofOneCluster leaves out the relays of other clusters. The reader's cluster is that of

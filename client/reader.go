@@ -39,7 +39,7 @@ type Reader struct {
 // NewReader connects to a region through any of its relays. The context bounds
 // only this call.
 func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption) (*Reader, error) {
-	d := &discovery{options: options, relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
+	d := &discovery{options: options, given: slices.Clone(relays), relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
 	view, err := firstRoutes(ctx, d, relays)
 	if err != nil {
 		d.close()

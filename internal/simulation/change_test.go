@@ -16,7 +16,7 @@ func TestFaultsWhileRelaysAreAddedAndRemoved(t *testing.T) {
 		w.recordRelays()
 		w.faultChance /= 2 // or few changes would get far
 		w.run(4*time.Second, w.train)
-		w.run(8*bound, w.train, w.maybeFault, w.maybeChange, w.maybeSplitRegion, w.checkRestored)
+		w.run(8*bound, w.train, w.maybeFault, w.maybeChange, w.maybeSplitRegion, w.checkImports, w.checkRestored)
 		w.heal()
 		for _, n := range w.nodes {
 			w.start(n)

@@ -186,6 +186,20 @@ func (w *world) hostDials(host, relay *node) bool {
 	return slices.Contains(host.serving.Copy(0).Holders().All, relay.Name) || w.chance(0.1)
 }
 
+// checkImports fails if a relay takes rows from another site though its own catalog does not let it.
+func (w *world) checkImports() {
+	for _, n := range w.withRole(replica.Relay) {
+		if !n.running() {
+			continue
+		}
+		for held := range n.replica.Copies {
+			if holders, known := n.replica.Holders(held.ID); known && held.RemoteInbound() != nil && !slices.Contains(holders.Importers, n.Name) {
+				w.fatalf("%s imports partition %d, whose importers are %v", n.Name, held.ID, holders.Importers)
+			}
+		}
+	}
+}
+
 // checkRestored looks for a step backward before a lookup can show it: a
 // copy that calls itself restored must hold all that it has served. Relays serve too.
 func (w *world) checkRestored() {

@@ -59,6 +59,18 @@ func (m Membership) Goal() List {
 // Everyone returns the relays of both lists, each once, and first those that may import.
 func (m Membership) Everyone() List { return m.Relays.With(m.Other) }
 
+// RelaysOf returns the relays of both lists that hold any of some partitions.
+func (m Membership) RelaysOf(shape partition.Shape, partitions []partition.ID) List {
+	var relays List
+	for _, list := range []List{m.Relays, m.Other} {
+		holders := list.Holders(shape)
+		for _, p := range partitions {
+			relays = relays.With(holders[p])
+		}
+	}
+	return relays
+}
+
 // WithAddressesOf returns the membership with the addresses of another list, where that has the relay.
 // A node prefers those in its own file, which may be ones that work only from where it is.
 func (m Membership) WithAddressesOf(preferred List) Membership {

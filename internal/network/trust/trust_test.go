@@ -148,3 +148,21 @@ func FuzzIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyARelayPassesForAnotherRoleAndAnOldCertificateIsSignedAgain(t *testing.T) {
+	root := t.TempDir()
+	host := must(read(issue(root, Identity{Cluster: "ranking", Role: Host, Site: "europe"})))
+	if host.own.Leaf.VerifyHostname(Relay.ServerName()) == nil {
+		t.Error("a host passes for a relay")
+	}
+	folder, authority := issue(root, relay), must(OpenAuthority(root, "ranking"))
+	old := must(read(folder)).own.Leaf
+	old.DNSNames = []string{Relay.ServerName(), AnyNode}
+	must(0, sign(filepath.Join(folder, certificateFile), old, authority.own.Leaf, old.PublicKey, authority.own.PrivateKey))
+	if err := must(Load(folder)).AllowServing(); err == nil || !strings.Contains(err.Error(), "run `freshet certs` again") {
+		t.Errorf("with a certificate from before relays served: %v", err)
+	}
+	if err := must(Load(issue(root, relay))).AllowServing(); err != nil {
+		t.Error(err)
+	}
+}

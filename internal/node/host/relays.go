@@ -40,14 +40,9 @@ func relaysToDial(shard partition.Shard, recorded *catalog.Catalog, described *f
 	shape := partition.Shape{Partitions: int(described.Partitions), Groups: int(described.Groups)}
 	hinted := config.DescribedMembership(described)
 	membership, _ := recorded.Membership(described.Site)
-	membership = membership.WithAddressesOf(hinted.Everyone())
-	var relays placement.List
-	for _, list := range []placement.List{membership.Relays, membership.Other, hinted.Relays} {
-		holders := list.Holders(shape)
-		for _, p := range shard.Partitions(shape.Partitions) {
-			relays = relays.With(holders[p])
-		}
-	}
+	partitions := shard.Partitions(shape.Partitions)
+	relays := membership.WithAddressesOf(hinted.Everyone()).RelaysOf(shape, partitions)
+	relays = relays.With(placement.Membership{Relays: hinted.Relays}.RelaysOf(shape, partitions))
 	remotes := make([]link.Remote, len(relays))
 	for i, relay := range relays {
 		remotes[i] = link.Remote{Name: relay.Name, Site: described.Site, Address: relay.Address}

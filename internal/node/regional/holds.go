@@ -11,10 +11,13 @@ import (
 // which to load. Afterwards it takes effect between two checkpoints, and new copies start empty.
 func (n *Node) SetHolds(partitions []partition.ID) { n.holds.Store(&partitions) }
 
+// Holds returns the partitions of the last SetHolds.
+func (n *Node) Holds() []partition.ID { return *n.holds.Load() }
+
 // adjustCopies makes the copies those of the last SetHolds, and calls added with each new one.
 // It must not run beside a load or a save.
 func (n *Node) adjustCopies(added func(partition.ID)) {
-	wanted := *n.holds.Load()
+	wanted := n.Holds()
 	for held := range n.Replica.Copies {
 		if !slices.Contains(wanted, held.ID) {
 			n.log.Info("no longer holding a partition", "partition", held.ID)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/network/link"
@@ -11,8 +12,8 @@ import (
 )
 
 // partitionsToHold returns what the relay's file gives it, and what either recorded list does.
-// It reports false if none of those has the relay.
-func (r *relay) partitionsToHold(cluster *config.Config, membership placement.Membership) ([]partition.ID, bool) {
+// A relay that none of those has keeps what it holds, since it may be serving that.
+func (r *relay) partitionsToHold(cluster *config.Config, membership placement.Membership) []partition.ID {
 	lists := []placement.List{membership.Relays, membership.Other}
 	if _, region, err := cluster.Relay(r.self.Name); err == nil {
 		lists = append(lists, region.Relays)
@@ -21,31 +22,33 @@ func (r *relay) partitionsToHold(cluster *config.Config, membership placement.Me
 	for _, list := range lists {
 		held = append(held, list.Held(cluster.Shape(), r.self.Name)...)
 	}
-	listed := len(held) > 0
+	if len(held) == 0 {
+		return r.node.Holds()
+	}
 	if r.self.Serves { // whatever the lists have come to say, until it restarts
 		held = append(held, r.self.Shard.Partitions(cluster.Partitions)...)
 	}
 	slices.Sort(held)
-	return slices.Compact(held), listed
+	return slices.Compact(held)
 }
 
-// peers lists whom the relay dials: every origin node, and the relays of its own and linked regions.
+// peers lists whom the relay dials: every origin node, and the relays of its own and
+// linked regions that hold any of its partitions. With 24 shards that is 2 in each region, and not 48.
 //
 // Of two listed relays, the one with the lower name dials. Nobody dials a relay that is
-// not listed, so that one dials its region's, and stays fresh for as long as it is left running.
-func (r *relay) peers(cluster *config.Config) []link.Remote {
+// not listed, so that one dials its own region's, and stays fresh for as long as it is left running.
+func (r *relay) peers(cluster *config.Config, recorded *catalog.Catalog, partitions []partition.ID) []link.Remote {
 	var peers []link.Remote
 	for _, node := range cluster.Origin.Nodes {
 		peers = append(peers, link.Remote{Name: node.Name, Site: cluster.Origin.Site, Address: node.Address})
 	}
-	_, _, err := cluster.Relay(r.self.Name)
-	listed, budgets := err == nil, cluster.Budgets(r.region)
-	for _, region := range cluster.Regions {
-		_, linked := budgets[region.Name]
-		local := region.Name == r.region
-		for _, other := range region.Relays {
+	listed, budgets := cluster.Membership(recorded, r.region).Everyone().Has(r.self.Name), cluster.Budgets(r.region)
+	for _, region := range cluster.RegionNames() {
+		_, linked := budgets[region]
+		local := region == r.region
+		for _, other := range cluster.Membership(recorded, region).RelaysOf(cluster.Shape(), partitions) {
 			if listed && (local || linked) && r.self.Name < other.Name || !listed && local {
-				peers = append(peers, link.Remote{Name: other.Name, Site: region.Name, Address: other.Address})
+				peers = append(peers, link.Remote{Name: other.Name, Site: region, Address: other.Address})
 			}
 		}
 	}

@@ -183,11 +183,9 @@ func (r *relay) holdShare(ctx context.Context) {
 // apply puts in force the parts of a configuration that may change, and the relays that the origin has recorded.
 func (r *relay) apply(cluster *config.Config) {
 	recorded := r.node.Replica.Catalog()
-	// A relay that has been removed keeps its rows, since it may be serving them.
-	if partitions, listed := r.partitionsToHold(cluster, cluster.Membership(recorded, r.region)); listed {
-		r.node.SetHolds(partitions)
-	}
-	r.node.Exchange.SetPeers(r.peers(cluster.WithAllRelays(recorded)))
+	partitions := r.partitionsToHold(cluster, cluster.Membership(recorded, r.region))
+	r.node.SetHolds(partitions)
+	r.node.Exchange.SetPeers(r.peers(cluster, recorded, partitions))
 	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region), 0)
 	if lowered {
 		r.node.Replica.NoteLoweredBudget()

@@ -45,6 +45,7 @@ class Discovery:
         self._credentials, self._current = credentials, credentials.current()
         self._pin = ClusterPin()
         self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
+        self._given = frozenset(relays)
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
@@ -71,12 +72,19 @@ class Discovery:
             self._learn(description)
         if len(self._relays) > known:
             return self.refresh(timeout)
+        self._forget_removed_relays(descriptions)
         ready = {host.address for description in descriptions for host in description.hosts if host.ready}
         for address, host in list(self._hosts.items()):
             host.ready = address in ready
             if time.monotonic() - host.listed > _FORGET_AFTER:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
+
+    def _forget_removed_relays(self, descriptions: list[DescribeResponse]) -> None:
+        """Each refresh would wait for a relay whose machine is gone. Those that the caller named are kept."""
+        listed = {relay.address for description in descriptions for relay in description.relays}
+        for address in self._relays.keys() - listed - self._given:
+            self._relays.pop(address).close()
 
     def _renew(self) -> None:
         """A connection is remade with the certificate that it began with, so new files need new connections."""
