@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -29,6 +28,8 @@ type membership struct {
 	logged  placement.Logged
 	stages  catalog.StageTimer
 	reports map[string]relayReport
+	// restored is what checkRestored last saw, by incarnation and partition.
+	restored map[[2]uint64]bool
 }
 
 type relayReport struct {
@@ -42,7 +43,7 @@ func (w *world) recordRelays() {
 	for _, name := range []string{"items", "users", "layers"} {
 		file.Tables[name] = w.rows[slices.IndexFunc(w.rows, func(h *history) bool { return h.table.Named(name) })].table
 	}
-	w.membership = &membership{file: file, reports: map[string]relayReport{}}
+	w.membership = &membership{file: file, reports: map[string]relayReport{}, restored: map[[2]uint64]bool{}}
 	for _, region := range w.regions {
 		for i := 2; i < relayMachines; i++ {
 			w.add(replica.Relay, region, i)
@@ -166,14 +167,15 @@ func (w *world) countSenders() {
 // checkLoans is the check of stepLoans for relays that change. It counts those that can reach another region.
 func (w *world) checkLoans() {
 	for _, region := range w.meshRegions() {
-		spent := 0.0
+		spent, holdings := 0.0, map[string]holding{}
 		for i := range relayMachines {
 			if n := w.relay(region, i); n.replica != nil && n.replica.Reach() > 0 && w.clock(n) < n.holding.until {
-				spent += (loan.Kept + n.holding.shares) / float64(n.holding.senders)
+				spent += (n.importer.Loans.Kept() + n.holding.shares) / float64(n.holding.senders)
+				holdings[n.Name] = n.holding
 			}
 		}
 		if spent > 1.001 {
-			w.fatalf("the relays of %s may spend %.2f of its budget", region, spent)
+			w.fatalf("the relays of %s may spend %.2f of its budget: %v", region, spent, holdings)
 		}
 	}
 }
@@ -200,21 +202,28 @@ func (w *world) checkImports() {
 	}
 }
 
-// checkRestored looks for a step backward before a lookup can show it: a
-// copy that calls itself restored must hold all that it has served. Relays serve too.
+// checkRestored looks for a step backward before a lookup can show it: as soon as
+// a copy calls itself restored, it must hold all that it has served. Relays serve too.
 func (w *world) checkRestored() {
 	for _, n := range w.withRole(replica.Relay, replica.Host) {
 		if !n.running() {
 			continue
 		}
-		for _, h := range w.rows {
-			if !n.serving.Copy(h.partition).Restored() {
-				continue
-			}
-			if held, _ := w.read(n, h); held.Version < h.served[n] {
-				w.fatalf("%s calls itself restored with version %d of %v, but has served %d", n.Name, held.Version, h, h.served[n])
+		for _, p := range partition.All(partitions) {
+			key := [2]uint64{n.Incarnation, uint64(p)}
+			if n.serving.Copy(p).Restored() && !w.membership.restored[key] {
+				w.membership.restored[key] = true
+				w.expectAllThatWasServed(n, p)
 			}
 		}
 		w.checkServed(n, pick(w.random, w.rows...))
+	}
+}
+
+func (w *world) expectAllThatWasServed(n *node, p partition.ID) {
+	for _, h := range w.rows {
+		if held, _ := w.read(n, h); h.partition == p && held.Version < h.served[n] {
+			w.fatalf("%s calls itself restored with version %d of %v, but has served %d", n.Name, held.Version, h, h.served[n])
+		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 type Lenders = map[string]string
 
 // Recorded returns who may borrow from whom in some regions: now, and once their changes of relays are over.
-// A relay that may not import now is not in the first, and so has only the part of its share that is never lent.
+// A relay that may not import now is not in the first, and gets no backing.
 func Recorded(recorded *catalog.Catalog, regions []string) (present, coming Lenders) {
 	present, coming = Lenders{}, Lenders{}
 	for _, region := range regions {

@@ -134,8 +134,19 @@ func (l *Loans) Hooks() replica.PeerHooks {
 	return replica.PeerHooks{WriteHeader: l.writeHeader, ReadHeader: l.readHeader}
 }
 
+// Kept returns the part of its share that the relay may spend without backing. One that may not import keeps
+// none: it needs no more than any node's floor, and relays that cannot hear it may have stopped counting it.
+func (l *Loans) Kept() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, imports := l.lenders[l.self]; !imports {
+		return 0
+	}
+	return loan.Kept
+}
+
 // Shares returns how many relays' shares of its region's budgets this relay may
-// spend, beyond [loan.Kept], and until when. One that is about to lapse is left
+// spend, beyond what it keeps, and until when. One that is about to lapse is left
 // out, so as not to cut the other short.
 func (l *Loans) Shares(now time.Duration) (shares float64, until time.Duration) {
 	l.mu.Lock()

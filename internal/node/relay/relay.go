@@ -174,7 +174,7 @@ func (r *relay) holdShare(ctx context.Context) {
 		share := link.Share{Senders: senders, Kept: each}
 		if lends {
 			shares, until := r.importer.Loans.Shares(clock.Now())
-			share.Kept, share.Fraction, share.Until = each*loan.Kept, each*shares, until
+			share.Kept, share.Fraction, share.Until = each*r.importer.Loans.Kept(), each*shares, until
 		}
 		r.node.Exchange.SetShare(share)
 	}
