@@ -185,7 +185,7 @@ func TestAReplacedTrainerIsFenced(t *testing.T) {
 
 func TestReadersMoveFromAStalledHost(t *testing.T) {
 	plan := smallest()
-	plan.Copies = 2
+	plan.Copies, plan.Dedicated = 2, true // so that only the other host can answer
 	c := start(t, plan)
 	reader := c.reader("europe")
 	for i, stalled := range c.Hosts {

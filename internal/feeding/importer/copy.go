@@ -45,6 +45,7 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.recallLookups(now)
 	c.offerOnward(now, next)
 	c.hurry(now)
+	c.hurryToServe(now)
 }
 
 // hurry asks the site that we import from for all that a waiting host needs.
@@ -61,6 +62,20 @@ func (c *relayCopy) hurry(now time.Duration) {
 		c.awaited = max(c.awaited, c.Started())
 	}
 	in.Hurry(now, c.awaited)
+}
+
+// hurryToServe is for a relay that serves, and has not been restored. It must wait for its frontier to pass
+// its start, which on a full link takes a whole target. So it asks whichever relay imports, itself included, to hurry.
+func (c *relayCopy) hurryToServe(now time.Duration) {
+	if !c.node.options.Serves || c.Restored() {
+		return
+	}
+	c.awaited = max(c.awaited, c.Started())
+	for _, in := range c.Inbound {
+		if in.Peer.Local() {
+			in.Hurry(now, c.Started())
+		}
+	}
 }
 
 // subscribe asks another relay, or an origin node, for this partition.
@@ -81,10 +96,10 @@ func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe
 
 func (c *relayCopy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
 
-// HandleHurry passes a host's request on to the site that we import from, on the next tick.
+// HandleHurry passes a request from this region on to the site that we import from, on the next tick.
 // Another region's request is about our own feed to it.
 func (c *relayCopy) HandleHurry(now time.Duration, out *replica.Outbound) {
-	if out.Peer.Remote.Role == replica.Host {
+	if out.Peer.Local() {
 		c.awaited = now
 	} else {
 		out.Sender.Hurry(now)

@@ -26,6 +26,8 @@ type Options struct {
 	Relays func(partition.ID) []string
 	// Route picks the site to import a partition from; see route.Plan.Choose.
 	Route func(partition.ID, route.View) route.Choice
+	// Serves says that the relay answers lookups, and so should become ready soon after a start.
+	Serves bool
 	// NoRefill has the relay take no rows from hosts, at the price of fetching lost rows from afar.
 	NoRefill bool
 	// Secret keys the sums by which a host's rows are checked. No host may be able to guess it.

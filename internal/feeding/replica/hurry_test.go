@@ -127,6 +127,28 @@ func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
 	}
 }
 
+func TestOnlyARelayThatServesHurriesThroughItsSibling(t *testing.T) {
+	for _, serves := range []bool{false, true} {
+		c := newChain(t, "relay", "restarted")
+		for c.now < 2*chainTarget {
+			c.step()
+		}
+		restarted := importer.New(importer.Options{
+			Options: chainOptions("restarted", "east", replica.Relay), Serves: serves,
+			Relays: func(partition.ID) []string { return []string{"relay", "restarted"} },
+			Route:  func(partition.ID, route.View) route.Choice { return route.Choice{} },
+		})
+		c.add(restarted.Node.Node)
+		c.connect(c.relay.Node.Node, restarted.Node.Node, math.Inf(1))
+		for started := c.now; c.now < started+chainTarget/4; {
+			c.step()
+		}
+		if err := restarted.Ready(c.now); (err == nil) != serves {
+			t.Errorf("if it serves is %t, and it says: %v", serves, err)
+		}
+	}
+}
+
 // The frontier can pass an override only in one step, once every row that was waiting has crossed.
 func TestAnOverrideOnAFullLinkCostsNoReadiness(t *testing.T) {
 	c := newChain(t, "relay")

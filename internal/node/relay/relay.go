@@ -205,6 +205,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Route: func(p partition.ID, view route.View) route.Choice {
 			return r.plan.Load().Choose(r.region, p, view)
 		},
+		Serves:      r.self.Serves,
 		NoRefill:    cluster.Feeds.NoRefill,
 		Lenders:     cluster.Lenders(),
 		MeshRegions: cluster.MeshRegions(),
