@@ -52,7 +52,9 @@ func readCheckpoint(node *local.Process, name, label string) (contents []byte, e
 }
 
 func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
-	c := start(t, smallest())
+	plan := smallest()
+	plan.Dedicated = true // so that only the host can answer
+	c := start(t, plan)
 	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
 	right, wrong := client.Encode(nil, client.FP32, []float32{1, 2, 3, 4}), client.Encode(nil, client.FP32, []float32{1, 2, 3, 5})
 	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: right}))
