@@ -22,7 +22,7 @@ func (c cluster) underLoad() (finish func()) {
 	stopRanker := c.inBackground(func() error { return ranker.step(c.ctx) })
 	return func() {
 		stopTrainer()
-		c.awaitEqual(trainer)
+		c.awaitEqualOn(trainer, c.Serving("europe"))
 		stopRanker()
 	}
 }

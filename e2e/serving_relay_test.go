@@ -33,5 +33,5 @@ func TestARegionOfOnlyRelaysServesThroughARollingRestart(t *testing.T) {
 	}
 	stopTrainer()
 	stopRanker()
-	c.awaitEqual(trainer)
+	c.awaitEqualOn(trainer, relays)
 }

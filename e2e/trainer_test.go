@@ -177,13 +177,16 @@ func (t *trainer) checkHost(ctx context.Context, address string, as grpc.DialOpt
 	return nil
 }
 
-// awaitEqual waits until every node that serves is bit-equal to a trainer that has stopped.
+// awaitEqual waits until every plain host is bit-equal to a trainer that has stopped.
 func (c cluster) awaitEqual(t *trainer) {
 	c.t.Helper()
-	for region := range c.Relays {
-		for _, address := range local.Addresses(c.Serving(region)) {
-			c.await(func() error { return t.checkHost(c.ctx, address, c.As(trust.Reader)) })
-		}
+	c.awaitEqualOn(t, c.Hosts)
+}
+
+func (c cluster) awaitEqualOn(t *trainer, nodes []*local.Process) {
+	c.t.Helper()
+	for _, address := range local.Addresses(nodes) {
+		c.await(func() error { return t.checkHost(c.ctx, address, c.As(trust.Reader)) })
 	}
 }
 

@@ -56,7 +56,7 @@ func TestCommandsOnACluster(t *testing.T) {
 	trainer := newTrainer(c.publisher("trainer"))
 	row := client.Encode(nil, client.FP32, []float32{0.5, -1, 2, 0.25})
 	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: row}))
-	c.awaitEqual(trainer)
+	c.awaitEqualOn(trainer, c.Serving("europe"))
 	transcripts(t, "cluster-*.txtar", "CONFIG="+c.ConfigPath,
 		"ORIGIN="+c.Origins[0].Address, "RELAY="+c.Relays["europe"][0].Address, "HOST="+c.Hosts[0].Address, "HOST_DATA="+c.Hosts[0].Data)
 }
@@ -87,7 +87,7 @@ func TestAForeignDataFolderIsRefusedAndLeftAlone(t *testing.T) {
 	for _, process := range c.Processes() {
 		c.must(process.Start())
 	}
-	c.awaitEqual(trainer)
+	c.awaitEqualOn(trainer, c.Serving("europe"))
 }
 
 func TestTheDemoShowsRowsFlowing(t *testing.T) {
