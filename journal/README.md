@@ -90,6 +90,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
+- [Making nodes sick, and cutting their power](making-nodes-sick.md)
 - [Judging rounded rows](judging-rounded-rows.md)
 - [A fair top-k, and rows that code less well](a-fair-top-k.md)
 - [Entries share appends](sharing-appends.md)
