@@ -51,10 +51,11 @@ func (t *Traffic) AddHost(region, name string, client Host) {
 func (t *Traffic) RemoveHost(name string) {
 	h := t.host("", name)
 	t.mu.Lock()
+	wasAdded := h.client != nil
 	h.client = nil
 	t.mu.Unlock()
 	// This waits for the probe under way, and keeps any other from starting.
-	for !h.probing.CompareAndSwap(false, true) {
+	for wasAdded && !h.probing.CompareAndSwap(false, true) {
 		time.Sleep(time.Millisecond)
 	}
 }
