@@ -81,6 +81,8 @@ func TestASickRelayImportsUntilAnotherDoes(t *testing.T) {
 	a.expectAfter(tick, Importing, displaces)
 	a.relay("a").Suspicion = 1
 	a.expectAfter(target, Importing, standsIn)
+	a.Accepted = false
+	a.expectAfter(tick, Claiming, asks)
 	a.relay("b").Imports = true
 	a.expectAfter(tick, Standby, nothing)
 

@@ -109,6 +109,8 @@ type situation struct {
 	// ahead lists the working siblings that come before this relay, and first says that no sibling does, working or not.
 	ahead []Relay
 	first bool
+	// suspected: senders think worse of this relay than of some other.
+	suspected bool
 	// cutFromOrigin: only a sibling hears the origin. This relay must not go round by a region that the sibling feeds.
 	cutFromOrigin bool
 	// behind: a working sibling has yet to send all that it holds.
@@ -144,7 +146,8 @@ func (i *Importer) Step(now time.Duration, view View) Action {
 	entitled := s.first && s.caughtUp && !s.passedOver
 	switch i.state {
 	case Claiming:
-		return Action{Claim: true, Displace: entitled, Announce: !s.passedOver}
+		// A claim that will probably be refused is not announced: other regions would wait for rows from it, and it would keep its share.
+		return Action{Claim: true, Displace: entitled, Announce: !s.passedOver && !s.suspected}
 	case Importing:
 		return Action{Claim: true, Displace: entitled, Announce: true}
 	case Refused:
@@ -199,7 +202,7 @@ func (i *Importer) sumUp(now time.Duration, view View) situation {
 		place = len(order) // it is being removed, and imports only if nobody else does
 	}
 
-	s := situation{View: view, first: place == 0}
+	s := situation{View: view, first: place == 0, suspected: len(order) > 0 && order[0].Suspicion < self.Suspicion}
 	i.noteAnswers(now, view)
 	if len(order) == 0 || order[len(order)-1].Suspicion <= self.Suspicion {
 		i.allWell = now

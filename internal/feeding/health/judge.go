@@ -104,8 +104,8 @@ func (j *Judge) Step(now time.Duration, connections []Peer) {
 	for _, r := range records {
 		if r.connection != nil {
 			j.step(now, r)
-		} else if now-r.lastSeen > j.firstBackoff() {
-			delete(j.relays, r.name) // it is dead or removed, and no longer sick
+		} else if now-r.lastSeen > 3*j.firstBackoff() {
+			delete(j.relays, r.name) // it is dead or removed, rather than too sick to connect
 		}
 	}
 }

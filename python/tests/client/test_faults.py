@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from freshet import NotReadyError, Publisher, Reader, UnansweredError
-from freshet.local import Cluster
+from freshet.local import _REGION, Cluster
 
 IDS = np.arange(500)
 
@@ -112,6 +112,33 @@ def test_no_lookup_fails_while_a_copy_of_each_shard_is_left(cluster, publisher, 
                 rows = reader.lookup("bf16", IDS)
                 assert (rows.weights()[rows.found] == 1).all()
             eventually(lambda: reader.lookup("bf16", IDS).found.all())
+
+
+class ServingRelays(Cluster):
+    """Its relays answer lookups too."""
+
+    def _configure(self, settings, budget, shards):
+        relays = [{"name": relay.name, "address": relay.address, "shard": "0/1"} for relay in self.relays]
+        super()._configure({**settings, "regions": [{"name": _REGION, "relays": relays}]}, budget, shards)
+
+    def _ready_hosts(self, process, role):
+        ready = super()._ready_hosts(process, role)
+        return ready - 1 if role == "relay" else ready  # it counts itself
+
+
+def test_no_lookup_fails_while_a_relay_that_serves_is_sick():
+    with ServingRelays([{"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
+        sick = cluster.relays[0]
+        with Reader(sick.address, timeout=60) as reader:
+            for pause in (0.6, 0.6, 0.6, 6):
+                with paused(sick):
+                    until = time.monotonic() + pause
+                    while time.monotonic() < until:
+                        reader.lookup("users", IDS)
+                for _ in range(20):
+                    reader.lookup("users", IDS)
+        with paused(sick), Reader(cluster.relay_addresses, timeout=60) as reader:
+            reader.lookup("users", IDS)
 
 
 def test_the_rows_of_a_shard_that_is_left_come_with_the_error(cluster, reader, eventually):
