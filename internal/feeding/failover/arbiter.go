@@ -12,7 +12,12 @@ type Claim struct {
 	Displace bool
 	// Sick: the sender has found the relay sick, and can reach a sibling that is not.
 	Sick bool
+	// Covered: such a sibling says that it imports the partition. In a mesh it may do so from another sender.
+	Covered bool
 }
+
+// Needless reports whether feeding the claimant would bring rows into its region a second time, for a relay that cannot pass them on.
+func (c Claim) Needless() bool { return c.Sick && c.Covered }
 
 // Arbiter is a sender's choice between the relays of one region that claim one
 // partition. A row crosses a link once, so it feeds only one. The zero value is ready to use.
@@ -24,6 +29,10 @@ type Arbiter struct {
 
 // Admits reports whether to feed a claimant. If so, end the session of the holder, which is nil if there is none.
 func (a *Arbiter) Admits(now time.Duration, claim Claim, holder *Claim) bool {
+	if claim.Needless() {
+		a.turningAway = false
+		return false
+	}
 	if holder == nil && claim.Sick {
 		// The healthy relay's session may have ended only for a moment, as in an election. If the sick
 		// one won that race, with a copy that may be minutes old, the sender would drop its bases.

@@ -181,6 +181,10 @@ func TestASickRelayIsFedOnlyIfNoOtherAsks(t *testing.T) {
 	if !arbiter.Admits(target+sickClaimantWait, sick, nil) {
 		t.Fatal("the region is left unfed")
 	}
+	sick.Covered = true
+	if arbiter.Admits(2*target, sick, nil) || arbiter.Admits(3*target, sick, nil) {
+		t.Fatal("it is fed though its sibling imports from elsewhere")
+	}
 }
 
 func TestFollow(t *testing.T) {

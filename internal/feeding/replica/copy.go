@@ -120,6 +120,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 			in.Peer.catchingUp = true
 		}
 	}
+	c.endNeedless()
 	c.sweepTombstones(now)
 	c.settle(now)
 }

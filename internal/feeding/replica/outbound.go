@@ -109,7 +109,24 @@ func (c *Copy) attachFeed(now time.Duration, out *Outbound) bool {
 }
 
 func (out *Outbound) claim() failover.Claim {
-	return failover.Claim{Relay: out.Peer.Remote.Name, Displace: out.preferred, Sick: out.Peer.replaceable()}
+	remote := out.Peer.Remote
+	claim := failover.Claim{Relay: remote.Name, Displace: out.preferred, Sick: out.Peer.replaceable()}
+	if claim.Sick {
+		claim.Covered = slices.ContainsFunc(out.copy.Node.Peers(), func(other *Peer) bool {
+			sibling := other.Remote.Role == Relay && other.Remote.Site == remote.Site && !other.replaceable()
+			return sibling && other.Offered().Imports(out.copy.ID)
+		})
+	}
+	return claim
+}
+
+// endNeedless ends the sessions of sick relays whose siblings have taken over by another route.
+func (c *Copy) endNeedless() {
+	for _, region := range c.Regions {
+		if out := region.Session; out != nil && out.claim().Needless() {
+			c.end(out)
+		}
+	}
 }
 
 func (c *Copy) closeOutbound(out *Outbound, keep retention) {
