@@ -17,6 +17,7 @@ var (
 	idle    = Reading{}
 	full    = Reading{Backlogged: true, Confirmed: true, Sent: 99, Allowed: 100}
 	trickle = Reading{Backlogged: true, Confirmed: true, Sent: 10, Allowed: 100}
+	lossy   = Reading{Backlogged: true, Confirmed: true, Sent: 100, Allowed: 100, Retransmitted: 50}
 	stalled = Reading{Stalled: true}
 )
 
@@ -82,7 +83,7 @@ func (c *court) unlessSick(name string) func() bool {
 func never() bool { return false }
 
 func TestASickRelayLosesItsWorkOnceAndGetsItBackOnce(t *testing.T) {
-	for _, reading := range []Reading{trickle, stalled} {
+	for _, reading := range []Reading{trickle, stalled, lossy} {
 		c := newCourt(t)
 		c.run(target)
 		c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), reading))

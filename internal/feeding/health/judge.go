@@ -57,6 +57,8 @@ type record struct {
 
 	state    State
 	evidence Evidence
+	// failedToReceive: that has been a symptom since the verdict, whatever the evidence is now. So a probe must be passed.
+	failedToReceive bool
 	// until is the end of the back-off, of the probe or of the trial.
 	until                        time.Duration
 	betweenTrials, betweenProbes Backoff
@@ -83,6 +85,8 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 
 // firstBackoff is 2 minutes at the default target.
 func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.patience) }
+
+func (j *Judge) trialLength() time.Duration { return 5 * j.firstBackoff() }
 
 // probeLength leaves time for a meter to settle, and for its reading to last.
 func (j *Judge) probeLength() time.Duration { return 3*window + j.patience }
@@ -212,6 +216,9 @@ func (j *Judge) step(now time.Duration, r *record) {
 	if found && r.state.verdictInForce() && evidence.Cause != r.evidence.Cause {
 		r.evidence = evidence
 	}
+	if r.state.verdictInForce() && (r.failing.Lasts() || r.evidence.Cause == SlowToReceive) {
+		r.failedToReceive = true
+	}
 }
 
 func (j *Judge) stepRecovering(now time.Duration, r *record) {
@@ -219,7 +226,7 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 	case j.hasSymptoms(r):
 		j.move(r, Sick)
 	case now < r.until:
-	case r.evidence.Cause == SlowToReceive:
+	case r.failedToReceive:
 		r.until = now + j.probeLength()
 		j.move(r, Probing)
 	default:
@@ -229,7 +236,7 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 
 func (j *Judge) stepProbing(now time.Duration, r *record) {
 	switch {
-	case j.hasSymptoms(r) || r.failing.Level() > 0.5 || now >= r.until && !r.carrying.Lasts():
+	case j.hasSymptoms(r) || r.failing.Level() > 0.25 || now >= r.until && !r.carrying.Lasts():
 		r.until = now + r.betweenProbes.Next()
 		j.move(r, Sick)
 	case now >= r.until:
@@ -239,7 +246,9 @@ func (j *Judge) stepProbing(now time.Duration, r *record) {
 
 // condemn puts a verdict in force. The witness is acquitted, so that a partition always has a relay without one.
 func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
-	if relapse := r.state == OnTrial && r.evidence.Cause == evidence.Cause; !relapse {
+	// One fault can show in several ways, so early in a trial any verdict is a relapse.
+	early := r.until-now > j.trialLength()/2
+	if relapse := r.state == OnTrial && (early || r.evidence.Cause == evidence.Cause); !relapse {
 		r.betweenTrials.Reset()
 	}
 	wait := r.betweenTrials.Next()
@@ -255,7 +264,7 @@ func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
 }
 
 func (j *Judge) beginTrial(now time.Duration, r *record) {
-	r.until = now + 5*j.firstBackoff()
+	r.until, r.failedToReceive = now+j.trialLength(), false
 	j.move(r, OnTrial)
 }
 

@@ -15,6 +15,8 @@ const (
 	waitMemory   = 10 * time.Second
 	shortestWait = 100 * time.Millisecond
 	longestWait  = 5 * time.Second
+	// heavyLoss is the part of its bytes that a connection must send again for that to count against it by itself.
+	heavyLoss = 0.15
 )
 
 // Meter measures what gets through one connection.
@@ -46,6 +48,8 @@ type Meter struct {
 	resent, resentAtTick int64
 	// lost is a sum like sent, of the bytes that could have been sent while the budget was not what held them.
 	lost float64
+	// retransmitted is such a sum too, and is part of lost.
+	retransmitted float64
 	// frameWait is the longest that a frame has lately waited for the budget, as of lastSent, when held was heldAtSent.
 	frameWait, lastSent, heldAtSent time.Duration
 	remoteFrameWait                 time.Duration
@@ -90,7 +94,7 @@ func (m *Meter) SetRemoteFrameWait(wait time.Duration) { m.remoteFrameWait = min
 // Drained says that no rows are waiting for the connection.
 func (m *Meter) Drained(now time.Duration) {
 	m.waitingSince, m.ticked = now, now
-	m.sent, m.allowed, m.lost = 0, 0, 0
+	m.sent, m.allowed, m.lost, m.retransmitted = 0, 0, 0, 0
 	m.heldAtTick, m.resentAtTick = m.held, m.resent
 }
 
@@ -101,6 +105,7 @@ func (m *Meter) Waited(now time.Duration) {
 	m.sent *= kept
 	m.allowed *= kept
 	m.lost *= kept
+	m.retransmitted = m.retransmitted*kept + float64(m.resent-m.resentAtTick)
 	if !math.IsInf(m.rate, 1) {
 		m.allowed += m.rate * (1 - kept) * window.Seconds()
 		notHeld := elapsed - (m.held - m.heldAtTick)
@@ -136,6 +141,8 @@ func (m *Meter) Read(now time.Duration) Reading {
 		if m.told {
 			reading.Allowed = min(m.allowed, reading.Sent+max(m.lost, 0))
 		}
+		// A lossy connection may get its part through all the same, by spending what the others leave.
+		reading.Retransmitted = m.retransmitted
 	}
 	return reading
 }
@@ -155,6 +162,8 @@ type Reading struct {
 	// Sent and Allowed are the bytes of about the last second. They are zero unless the
 	// connection is backlogged, and Allowed is zero inside a site.
 	Sent, Allowed float64
+	// Retransmitted is the bytes that were sent again in that time.
+	Retransmitted float64
 }
 
 // Share returns how much of what the budget allowed got through. It is 1 if no more was needed,
@@ -165,6 +174,8 @@ func (r Reading) Share() float64 {
 		return 0
 	case r.Allowed == 0:
 		return 1
+	case r.Retransmitted > heavyLoss*r.Sent:
+		return r.Sent / max(r.Allowed, r.Sent+r.Retransmitted)
 	}
 	return r.Sent / r.Allowed
 }
