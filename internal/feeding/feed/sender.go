@@ -254,6 +254,14 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 	return progress
 }
 
+// RepeatMarks has the next Progress carry every mark above the receiver's frontier again.
+//
+// A mark looks older by as long as the ping that dates it was under way. So those that crossed a stalled
+// connection are poor, and would have the receiver refuse lookups when its frontier gets to them, a target later.
+func (s *Sender) RepeatMarks() {
+	s.marksSent = min(s.marksSent, s.feed.partition.Timeline.AsOf(s.promised)-1)
+}
+
 // Idle reports whether the receiver has been sent all that this copy holds.
 func (s *Sender) Idle() bool { return s.lacksOnlyBlocks() && !s.hasBlocksToSend() }
 

@@ -1,6 +1,9 @@
 package health
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Cause is the way in which a relay is sick.
 type Cause uint8
@@ -123,4 +126,11 @@ func SendsSlowly(remoteRelays []Peer) bool {
 		}
 	}
 	return twoSites
+}
+
+// SendsWell reports whether a relay fills its budget to some other region while a sibling says that it cannot.
+// It is false while no sibling says so, so that reports do not change with the load.
+func SendsWell(remoteRelays, siblings []Peer) bool {
+	asked := slices.ContainsFunc(siblings, func(peer Peer) bool { return peer.Report != nil && peer.Report.Trouble == SlowToSend })
+	return asked && slices.ContainsFunc(remoteRelays, func(peer Peer) bool { return peer.carrying() })
 }

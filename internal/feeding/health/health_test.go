@@ -221,6 +221,7 @@ func TestALyingHostCannotMakeRelaysTakeTurns(t *testing.T) {
 
 func TestTrialsOfARelayThatFailsOnlyAtWorkGrowRare(t *testing.T) {
 	c := newCourt(t)
+	c.b.Report.SendsWell = true
 	c.run(10*target, func() {
 		c.a.Report.Trouble = Well
 		if c.unlessSick("a")() {

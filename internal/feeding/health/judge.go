@@ -183,14 +183,11 @@ func (j *Judge) siblings(r *record) (siblings []*record) {
 
 func (j *Judge) step(now time.Duration, r *record) {
 	evidence, found := j.accusation(now, r)
-	severity := severityOf(found)
-	if found && j.shaky(now, j.relays[evidence.Witness]) {
-		severity *= float64(window) / float64(3*j.patience)
-	} else if found && evidence.Cause != CutFromRegion {
-		// Siblings that share a trouble may not notice it at the same moment.
-		severity *= float64(window) / float64(j.patience)
+	if found {
+		r.accused.Observe(now, float64(window)/float64(j.mustLast(now, evidence)))
+	} else {
+		r.accused.Observe(now, Absent)
 	}
-	r.accused.Observe(now, severity)
 	if !found || !r.accused.Lasts() {
 		evidence, found = j.shortfall(now, r)
 	}
@@ -290,6 +287,22 @@ func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 		}
 	}
 	return Evidence{}, false
+}
+
+// mustLast returns for how long an accusation must stand before it is a verdict.
+func (j *Judge) mustLast(now time.Duration, evidence Evidence) time.Duration {
+	witness := j.relays[evidence.Witness]
+	switch {
+	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
+		// The witness may only have less to send. A budget can be more than any machine could fill.
+		return 6 * j.patience
+	case j.shaky(now, witness):
+		return 3 * j.patience
+	case evidence.Cause != CutFromRegion:
+		// Siblings that share a trouble may not notice it at the same moment.
+		return j.patience
+	}
+	return window
 }
 
 // shaky reports whether a witness has lately had symptoms of its own. Then the evidence must last three times as long.

@@ -17,6 +17,8 @@ type Report struct {
 	Ready bool
 	// Trouble is what a relay has found wrong with itself.
 	Trouble Cause
+	// SendsWell is for [SendsWell].
+	SendsWell bool
 	// Verdicts names the relays of other sites that the node, as a sender, has found sick.
 	Verdicts []string
 	// Hearsay names the relays of the node's own region that its senders have found sick.
@@ -50,7 +52,7 @@ func (r *Report) About(relay string) Complaint {
 
 // Equal reports whether two reports say the same.
 func (r *Report) Equal(other *Report) bool {
-	return r.Ready == other.Ready && r.Trouble == other.Trouble &&
+	return r.Ready == other.Ready && r.Trouble == other.Trouble && r.SendsWell == other.SendsWell &&
 		slices.Equal(r.Siblings, other.Siblings) && slices.Equal(r.Complaints, other.Complaints) &&
 		slices.Equal(r.Verdicts, other.Verdicts) && slices.Equal(r.Hearsay, other.Hearsay)
 }
@@ -58,6 +60,7 @@ func (r *Report) Equal(other *Report) bool {
 // Message returns the report as it is sent.
 func (r *Report) Message() *wire.Health {
 	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
+	message.SendsWell = r.SendsWell
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
 			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
@@ -69,6 +72,7 @@ func (r *Report) Message() *wire.Health {
 // ReportFrom is the inverse of Message.
 func ReportFrom(message *wire.Health) *Report {
 	report := &Report{Siblings: message.Siblings, Ready: message.Ready, Verdicts: message.Verdicts, Hearsay: message.Hearsay}
+	report.SendsWell = message.SendsWell
 	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
 		report.Trouble = cause
 	}

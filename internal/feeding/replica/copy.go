@@ -115,11 +115,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	}
 	c.RepairIfDamaged(now)
 	c.Policy.Tick(now, peers, next)
-	for _, in := range c.Inbound {
-		if in.Receiver.State() != feed.CaughtUp {
-			in.Peer.catchingUp = true
-		}
-	}
+	c.tickHealth()
 	c.endNeedless()
 	c.sweepTombstones(now)
 	c.settle(now)

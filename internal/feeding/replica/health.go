@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/health"
 )
 
@@ -113,6 +114,8 @@ func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connection
 			FallingBehind: gauges.RemoteBacklogged && !p.catchingUp,
 		}
 		p.catchingUp = false
+		p.unstalled = p.stalled && !gauges.Stalled
+		p.stalled = gauges.Stalled
 		switch {
 		case p.Remote.Role == Relay && p.Local():
 			all.localRelays = append(all.localRelays, each)
@@ -125,9 +128,26 @@ func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connection
 	return all
 }
 
+// tickHealth tells the next checkup which sessions are still catching up, and acts on the last one.
+func (c *Copy) tickHealth() {
+	for _, in := range c.Inbound {
+		if in.Receiver.State() != feed.CaughtUp {
+			in.Peer.catchingUp = true
+		}
+	}
+	for _, out := range c.Outbound {
+		if out.Peer.unstalled && out.Region == nil {
+			out.Sender.RepeatMarks()
+		}
+	}
+}
+
 // checkUp follows the copies' ticks.
 func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	h, self := &n.checkups, n.options.Self.Name
+	for _, p := range peers {
+		p.unstalled = false
+	}
 	if now < h.next {
 		return
 	}
@@ -144,6 +164,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	h.neighbourhood.Observe(now, relays, all.localRelays)
 
 	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays)}
+	report.SendsWell = health.SendsWell(all.remoteRelays, all.localRelays)
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
 	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
 	found := &findings{verdicts: h.judge.Verdicts(), stuck: h.neighbourhood.Stuck()}

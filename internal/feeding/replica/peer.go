@@ -40,6 +40,8 @@ type Peer struct {
 
 	// Only Tick uses this. It says that some session from the peer has not caught up yet.
 	catchingUp bool
+	// Only Tick uses these too. The connection was stalled at the last checkup, or has just ceased to be.
+	stalled, unstalled bool
 	// Only Receive uses this.
 	dispatcher Dispatcher
 	// Only Next uses these.

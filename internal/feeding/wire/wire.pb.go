@@ -196,6 +196,7 @@ type Health struct {
 	Trouble       uint32                 `protobuf:"varint,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Verdicts      []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	Hearsay       []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
+	SendsWell     bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +271,13 @@ func (x *Health) GetHearsay() []string {
 		return x.Hearsay
 	}
 	return nil
+}
+
+func (x *Health) GetSendsWell() bool {
+	if x != nil {
+		return x.SendsWell
+	}
+	return false
 }
 
 type Complaint struct {
@@ -2888,7 +2896,7 @@ const file_wire_proto_rawDesc = "" +
 	"backlogged\x12\x17\n" +
 	"\aheld_ms\x18{ \x01(\rR\x06heldMs\x12\x18\n" +
 	"\apadding\x18z \x01(\fR\apadding\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\"\xc3\x01\n" +
+	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\"\xe2\x01\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -2897,7 +2905,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\rR\atrouble\x12\x1a\n" +
 	"\bverdicts\x18\x05 \x03(\tR\bverdicts\x12\x18\n" +
-	"\ahearsay\x18\x06 \x03(\tR\ahearsay\"\xa5\x01\n" +
+	"\ahearsay\x18\x06 \x03(\tR\ahearsay\x12\x1d\n" +
+	"\n" +
+	"sends_well\x18\a \x01(\bR\tsendsWell\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12 \n" +
