@@ -36,6 +36,9 @@ func (s State) String() string {
 
 func (s State) verdictInForce() bool { return s == Sick || s == Recovering || s == Probing }
 
+// noticeable is the level from which a symptom is more than noise, though it does not last yet.
+const noticeable = 0.25
+
 // Judge is a sender's view of the relays of other sites. It is not safe for concurrent use.
 type Judge struct {
 	target, patience time.Duration
@@ -117,8 +120,14 @@ func (j *Judge) Step(now time.Duration, connections []Peer) {
 func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	first := j.firstBackoff()
 	return &record{
-		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation, lastSilent: now, lastAiling: now - first, lastSound: now,
-		failing: NewSymptom(j.patience), carrying: NewSymptom(window), accused: NewSymptom(window), cut: NewSymptom(2 * j.patience),
+		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
+		lastSilent: now, lastSound: now, lastAiling: now - first,
+
+		failing:  NewSymptom(j.patience),
+		carrying: NewSymptom(window),
+		accused:  NewSymptom(window),
+		cut:      NewSymptom(2 * j.patience),
+
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
 		betweenFailedComparisons: Backoff{First: first, Longest: 2 * first},
@@ -157,7 +166,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	default:
 		r.failing.Observe(now, Absent)
 	}
-	if r.failing.Level() > 0.25 || r.accused.Level() > 0.25 {
+	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {
 		r.lastAiling = now
 	}
 	if !r.failing.Lasts() {
@@ -233,7 +242,7 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 
 func (j *Judge) stepProbing(now time.Duration, r *record) {
 	switch {
-	case j.hasSymptoms(r) || r.failing.Level() > 0.25 || now >= r.until && !r.carrying.Lasts():
+	case j.hasSymptoms(r) || r.failing.Level() > noticeable || now >= r.until && !r.carrying.Lasts():
 		r.until = now + r.betweenProbes.Next()
 		j.move(r, Sick)
 	case now >= r.until:
@@ -273,106 +282,6 @@ func (j *Judge) move(r *record, to State) {
 		j.log.Info("a relay that was sick gets its work back", "relay", r.name)
 	}
 	r.state = to
-}
-
-// accusation returns what the relays' reports hold against one.
-func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
-	for _, witness := range j.siblings(r) {
-		if evidence, found := regionEvidence(r.connection, witness.connection); found && j.settled(now, r, witness) && witness.mayAccuse(now, r) {
-			return evidence, true
-		}
-		trouble := r.connection.Report.Trouble
-		if trouble != Well && !r.connection.Reading.Silent && witness.connection.Report.Trouble == Well && witness.state != Sick {
-			return Evidence{Cause: trouble, Witness: witness.name}, true
-		}
-	}
-	return Evidence{}, false
-}
-
-// mustLast returns for how long an accusation must stand before it is a verdict.
-func (j *Judge) mustLast(now time.Duration, evidence Evidence) time.Duration {
-	witness := j.relays[evidence.Witness]
-	switch {
-	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
-		// The witness may only have less to send. A budget can be more than any machine could fill.
-		return 6 * j.patience
-	case j.shaky(now, witness):
-		return 3 * j.patience
-	case evidence.Cause != CutFromRegion:
-		// Siblings that share a trouble may not notice it at the same moment.
-		return j.patience
-	}
-	return window
-}
-
-// shaky reports whether a witness has lately had symptoms of its own. Then the evidence must last three times as long.
-// When both relays struggle, as on overloaded machines, each is the better one now and then, and a move only adds to the load.
-func (j *Judge) shaky(now time.Duration, witness *record) bool {
-	return now-witness.lastAiling < j.firstBackoff()
-}
-
-// settled reports whether two relays' complaints about each other can be believed. After
-// one has been dead, or cut off from everything, those take a while to be withdrawn.
-func (j *Judge) settled(now time.Duration, a, b *record) bool {
-	return now-max(a.lastSilent, b.lastSilent) >= 2*longestDelay+2*j.patience
-}
-
-// mayAccuse keeps two relays that cannot talk from taking turns. The one that lost has been stale ever since, so
-// it gets the work back only if most hosts need that, and only after a back-off, in case they lie.
-func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
-	return r.state != Sick || now >= r.until && r.connection.Report.About(suspect.name).MostHosts
-}
-
-// shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
-func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
-	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent {
-		return Evidence{}, false
-	}
-	for _, witness := range j.siblings(r) {
-		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.patience {
-			continue
-		}
-		own, other := r.connection.Reading, witness.connection.Reading
-		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && linkIsSound(own, other) {
-			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
-		}
-	}
-	return Evidence{}, false
-}
-
-// hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
-// exchange rows with a sibling that has taken over is stale, whatever the hosts say by now.
-func (j *Judge) hasSymptoms(r *record) bool {
-	if r.failing.Lasts() || r.accused.Lasts() {
-		return true
-	}
-	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {
-		return sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
-	})
-}
-
-// compareWithIdleSiblings has padding sent to the siblings of a failing relay, if they have no load that could show them to do better.
-// Without it, a slow link would look sound from every relay that is idle, and the work would go back and forth.
-func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
-	suspected := r.failing.Level() > 0.25 && !r.state.verdictInForce()
-	for _, other := range j.siblings(r) {
-		switch comparing := other.comparedWith == r.name; {
-		case comparing && !suspected:
-			other.comparedWith = ""
-			other.betweenFailedComparisons.Reset()
-		case comparing && (now >= other.comparisonEnd || other.failing.Level() > 0.5):
-			other.comparedWith = ""
-			other.nextComparison = now + other.betweenFailedComparisons.Next()
-		case !comparing && suspected && other.state != Sick && !other.connection.Reading.Backlogged && now >= max(other.nextComparison, other.comparisonEnd):
-			other.comparedWith, other.comparisonEnd = r.name, now+j.probeLength()
-		}
-	}
-}
-
-// Probes reports whether a relay should be sent padding, whenever it has no rows to take.
-func (j *Judge) Probes(now time.Duration, relay string) bool {
-	r := j.relays[relay]
-	return r != nil && (r.state == Probing || r.comparedWith != "" && now < r.comparisonEnd)
 }
 
 // Verdict says that a relay is sick.

@@ -127,7 +127,7 @@ func (c *relayCopy) HandleDisconnect(*replica.Peer) {}
 
 func (c *relayCopy) Describe(now time.Duration, status *replica.CopyStatus) {
 	c.Copy.Describe(now, status)
-	if c.importing {
+	if c.accepted {
 		status.ImportsFrom = c.route.Current()
 	}
 }

@@ -33,6 +33,8 @@ type sources struct {
 	action failover.Action
 	// importing is whether this relay tells its peers that it brings the partition into the region.
 	importing bool
+	// accepted is whether a sender has taken it at its word since it began to say so.
+	accepted bool
 	// nextClaim is the earliest that a refused relay may ask again.
 	nextClaim time.Duration
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
@@ -132,6 +134,7 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 	before := c.choice.State()
 	c.action = c.choice.Step(now, view)
 	c.importing = c.action.Announce
+	c.accepted = c.importing && (c.accepted || view.Accepted)
 	if after := c.choice.State(); after != before {
 		c.Log.Debug("the import changed state", "from", before, "to", after)
 	}

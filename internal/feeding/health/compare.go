@@ -1,0 +1,108 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// A judge never looks at a relay alone. This file compares one with its siblings, of which one must be a witness that does better.
+
+// accusation returns what the relays' reports hold against one.
+func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
+	for _, witness := range j.siblings(r) {
+		if evidence, found := regionEvidence(r.connection, witness.connection); found && j.settled(now, r, witness) && witness.mayAccuse(now, r) {
+			return evidence, true
+		}
+		trouble := r.connection.Report.Trouble
+		if trouble != Well && !r.connection.Reading.Silent && witness.connection.Report.Trouble == Well && witness.state != Sick {
+			return Evidence{Cause: trouble, Witness: witness.name}, true
+		}
+	}
+	return Evidence{}, false
+}
+
+// mustLast returns for how long an accusation must stand before it is a verdict.
+func (j *Judge) mustLast(now time.Duration, evidence Evidence) time.Duration {
+	witness := j.relays[evidence.Witness]
+	switch {
+	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
+		// The witness may only have less to send. A budget can be more than any machine could fill.
+		return 6 * j.patience
+	case j.shaky(now, witness):
+		return 3 * j.patience
+	case evidence.Cause != CutFromRegion:
+		// Siblings that share a trouble may not notice it at the same moment.
+		return j.patience
+	}
+	return window
+}
+
+// shaky reports whether a witness has lately had symptoms of its own. Then the evidence must last three times as long.
+// When both relays struggle, as on overloaded machines, each is the better one now and then, and a move only adds to the load.
+func (j *Judge) shaky(now time.Duration, witness *record) bool {
+	return now-witness.lastAiling < j.firstBackoff()
+}
+
+// settled reports whether two relays' complaints about each other can be believed. After
+// one has been dead, or cut off from everything, those take a while to be withdrawn.
+func (j *Judge) settled(now time.Duration, a, b *record) bool {
+	return now-max(a.lastSilent, b.lastSilent) >= 2*longestDelay+2*j.patience
+}
+
+// mayAccuse keeps two relays that cannot talk from taking turns. The one that lost has been stale ever since, so
+// it gets the work back only if most hosts need that, and only after a back-off, in case they lie.
+func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
+	return r.state != Sick || now >= r.until && r.connection.Report.About(suspect.name).MostHosts
+}
+
+// shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
+func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
+	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent {
+		return Evidence{}, false
+	}
+	for _, witness := range j.siblings(r) {
+		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.patience {
+			continue
+		}
+		own, other := r.connection.Reading, witness.connection.Reading
+		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && linkIsSound(own, other) {
+			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
+		}
+	}
+	return Evidence{}, false
+}
+
+// hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
+// exchange rows with a sibling that has taken over is stale, whatever the hosts say by now.
+func (j *Judge) hasSymptoms(r *record) bool {
+	if r.failing.Lasts() || r.accused.Lasts() {
+		return true
+	}
+	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {
+		return sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
+	})
+}
+
+// compareWithIdleSiblings has padding sent to the siblings of a failing relay, if they have no load that could show them to do better.
+// Without it, a slow link would look sound from every relay that is idle, and the work would go back and forth.
+func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
+	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce()
+	for _, other := range j.siblings(r) {
+		switch comparing := other.comparedWith == r.name; {
+		case comparing && !suspected:
+			other.comparedWith = ""
+			other.betweenFailedComparisons.Reset()
+		case comparing && (now >= other.comparisonEnd || other.failing.Level() > 2*noticeable):
+			other.comparedWith = ""
+			other.nextComparison = now + other.betweenFailedComparisons.Next()
+		case !comparing && suspected && other.state != Sick && !other.connection.Reading.Backlogged && now >= max(other.nextComparison, other.comparisonEnd):
+			other.comparedWith, other.comparisonEnd = r.name, now+j.probeLength()
+		}
+	}
+}
+
+// Probes reports whether a relay should be sent padding, whenever it has no rows to take.
+func (j *Judge) Probes(now time.Duration, relay string) bool {
+	r := j.relays[relay]
+	return r != nil && (r.state == Probing || r.comparedWith != "" && now < r.comparisonEnd)
+}
