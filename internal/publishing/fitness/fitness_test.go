@@ -268,7 +268,17 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 		"all disks slow":                     each(func(i int, n *node) { n.sample.Disk = time.Duration(i+1) * 300 * time.Millisecond }),
 		"a client that connects to one node": func(s *site) { s.nodes[0].sample.Publishers += 100 },
 		"all frontiers stand still":          each(func(_ int, n *node) { n.wastesBytes = true }),
-		"all starved":                        each(func(_ int, n *node) { n.runs = 400 * time.Millisecond }),
+		"a bad link, on which each stalls in turn": func(s *site) {
+			for i, n := range s.nodes {
+				n.carries = func(string, int) float64 {
+					if int(s.now/(2*patience))%len(s.nodes) == i {
+						return 0
+					}
+					return 0.3
+				}
+			}
+		},
+		"all starved": each(func(_ int, n *node) { n.runs = 400 * time.Millisecond }),
 		"a full egress": func(s *site) {
 			s.egress = linkBytes
 			s.nodes[0].carries = func(region string, _ int) float64 { return map[string]float64{"asia": 0.1, "europe": 0.9}[region] }

@@ -101,11 +101,15 @@ func examineFeeding(region string, link Link, others peersOnLink) finding {
 	// than the others, and delivers as many bytes as they do, is no worse than they are.
 	ownPart, othersPart := link.Delivered/link.Due, others.delivered/others.due
 	ratio := max(ownPart/othersPart, link.Delivered/(others.delivered/float64(others.leaders)))
-	enough := fairRatio
+	enough, soundness := fairRatio, others.quality
 	if others.backlogged {
 		enough = max(unfairRatio, fairRatio*math.Pow(min(othersPart, 1), 2))
+		soundness = min(soundness, othersPart/fullShare)
 	}
-	return finding{shortfall(ratio, enough), fmt.Sprintf(
+	// On a link that is bad for everyone, any connection may stall for seconds by chance. So there a shortfall must last longer.
+	severity := shortfall(ratio, enough)
+	severity = min(severity, severity*soundness*soundness)
+	return finding{severity, fmt.Sprintf(
 		"it had rows waiting for %s and delivered %.0f%% of its share of that link, while the other origin nodes delivered %.0f%% of theirs",
 		region, 100*ownPart, 100*min(othersPart, 1))}
 }
