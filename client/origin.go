@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -107,10 +105,5 @@ func (o *Origin) describe(ctx context.Context) (*freshetv1.DescribeResponse, err
 }
 
 func (o *Origin) dial(address string) (*grpc.ClientConn, error) {
-	return dial(trust.Origin, address, append([]grpc.DialOption{giveUpIfUnacknowledged}, o.options...))
+	return dial(trust.Origin, address, o.options)
 }
-
-// giveUpIfUnacknowledged breaks a connection on which what was sent goes unacknowledged, as when large packets are
-// lost: gRPC sets TCP_USER_TIMEOUT to the Timeout. The node then sees that it has lost a publisher, and hands over its groups.
-// No ping is sent as often as a node would object to.
-var giveUpIfUnacknowledged = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Minute, Timeout: 5 * time.Second})

@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [One log, checkpoints in rounds, and snapshots that are pulled](the-origins-log.md)
 - [A member trusts no disk after a start](rejoining-a-group.md)
+- [A sick origin node judges itself](a-sick-origin-node.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
@@ -14,6 +15,11 @@ import (
 // answerWindow is how much a node may send unasked. gRPC would find a size by probing
 // with pings, and keep it so small that every few answers need an update, which wakes the node.
 const answerWindow = 16 << 20
+
+// giveUpIfUnacknowledged breaks a connection on which what was sent goes unacknowledged: gRPC sets TCP_USER_TIMEOUT
+// to the Timeout. After a long cut, TCP would not try again for up to two minutes, and the node would seem to be down. And
+// where large packets are lost, the break shows the node that it has lost a publisher. Pings are too rare for a node to object.
+var giveUpIfUnacknowledged = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Minute, Timeout: 5 * time.Second})
 
 // Scheme begins the target of every connection. It has gRPC hand an address to the dialer as it is.
 const Scheme = "passthrough:///"
@@ -30,6 +36,9 @@ func Dial(role Role, address string, patience time.Duration, options ...grpc.Dia
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
+	}
+	if role == Origin {
+		defaults = append(defaults, giveUpIfUnacknowledged)
 	}
 	connection, err := grpc.NewClient(Scheme+address, append(defaults, options...)...)
 	if err != nil {

@@ -312,6 +312,20 @@ func TestANodeThatKeepsLosingItsGroupsIsSick(t *testing.T) {
 	}
 }
 
+func TestATrialDoesNotEndBeforeTheNodeHasLed(t *testing.T) {
+	s := newSite(t)
+	n := s.nodes[0]
+	n.carries = everywhere(0)
+	s.run(2 * patience)
+	n.heal()
+	n.sample.AwaitsGroup = true
+	s.run(time.Hour)
+	s.expect(fitness.OnTrial, healthy, healthy)
+	n.sample.AwaitsGroup = false
+	s.run(5 * patience)
+	s.expect(healthy, healthy, healthy)
+}
+
 func TestTwoNodesMayBeSickInARow(t *testing.T) {
 	s := newSite(t)
 	for _, n := range s.nodes[:2] {

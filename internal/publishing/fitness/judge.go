@@ -115,11 +115,13 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	case j.state == Sick && !hasSymptom && j.backoffIsOver(inState, peers):
 		j.move(now, OnTrial)
 		j.log.Info("this node shows no symptoms, and takes one group on trial")
+	case j.state == OnTrial && own.AwaitsGroup:
+		j.since = now // a node that is too far behind to be handed its group has proved nothing
 	case j.state == OnTrial && inState >= trialLength*j.patience && j.isClear():
-		j.evidence = ""
+		j.evidence, j.loneWitnessFrom = "", now+j.backoff.Longest
 		j.move(now, Healthy)
 		j.log.Info("this node has recovered, and takes its groups back")
-	case j.state == Healthy && inState >= j.backoff.Longest:
+	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()
 	}
 	return &Report{State: j.state, Evidence: j.evidence, Depositions: len(j.depositions), Vitals: own}
@@ -170,8 +172,8 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 }
 
 // loneWitnessWeight weakens evidence that rests on one relay, which may be the sick one, or may be slow
-// to this node on purpose. At half weight, its sibling has time to take over. And it has no weight while another
-// node is sick, or lately was. So however a relay picks its victims, it keeps only one from leading, and can seldom change which.
+// to this node on purpose. At half weight, its sibling has time to take over. And it has no weight while another node is sick,
+// nor for a while after any has recovered. So however a relay picks its victims, it keeps only one from leading, and can seldom change which.
 func (j *Judge) loneWitnessWeight(now time.Duration, peers []*Report) float64 {
 	if slices.ContainsFunc(peers, func(peer *Report) bool { return peer.State != Healthy }) {
 		j.loneWitnessFrom = now + j.backoff.Longest

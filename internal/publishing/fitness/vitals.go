@@ -13,9 +13,10 @@ type Vitals struct {
 	Running float64
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
-	// InTouch and Publishers are the last [Sample]'s.
-	InTouch    bool
-	Publishers int
+	// These are the last [Sample]'s.
+	AwaitsGroup bool
+	InTouch     bool
+	Publishers  int
 	// Deposed says that it lost a group which it was not handing over.
 	Deposed bool
 	// Share is the part of every budget that its groups are worth.
@@ -51,6 +52,8 @@ type Sample struct {
 	// MissingEntries is how many it lacks in all of those groups.
 	Follow         time.Duration
 	MissingEntries uint64
+	// AwaitsGroup says that there is a group for it to be tried with, and that it does not lead that.
+	AwaitsGroup bool
 	// InTouch says that some other origin node has lately answered it.
 	InTouch bool
 	// Publishers counts the clients that have been connected to publish for at least [SteadyPublisher].
@@ -103,15 +106,16 @@ func (r *Recorder) Due() bool { return r.sampled-r.began >= interval }
 func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[string]float64, egress float64) Vitals {
 	samples := time.Duration(r.samples)
 	vitals := Vitals{
-		Running:    1 - r.pauses.Share(),
-		Disk:       r.sum.Disk / samples,
-		Commit:     r.sum.Commit / samples,
-		InTouch:    r.last.InTouch,
-		Publishers: r.last.Publishers,
-		Groups:     r.last.Groups,
-		Deposed:    r.last.Depositions > r.first.Depositions,
-		Share:      r.sum.Share / float64(r.samples),
-		Links:      map[string]Link{},
+		Running:     1 - r.pauses.Share(),
+		Disk:        r.sum.Disk / samples,
+		Commit:      r.sum.Commit / samples,
+		InTouch:     r.last.InTouch,
+		Publishers:  r.last.Publishers,
+		Groups:      r.last.Groups,
+		AwaitsGroup: r.last.AwaitsGroup,
+		Deposed:     r.last.Depositions > r.first.Depositions,
+		Share:       r.sum.Share / float64(r.samples),
+		Links:       map[string]Link{},
 	}
 	if catchingUp := r.last.MissingEntries < r.first.MissingEntries; !catchingUp {
 		vitals.Follow = r.sum.Follow / samples

@@ -141,6 +141,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 			sample.MissingEntries += m.confirmed[len(m.confirmed)-1].index - min(m.handed.Index, m.confirmed[len(m.confirmed)-1].index)
 		}
 	}
+	if g := n.trialGroup(); g != nil {
+		sample.AwaitsGroup = !slices.Contains(sample.Groups, g.number)
+	}
 	if len(lags) > 0 {
 		sample.Follow = slices.Min(lags) // if only some groups lag, their leader is the likelier cause
 	}

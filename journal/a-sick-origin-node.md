@@ -1,0 +1,63 @@
+# A sick origin node judges itself
+
+A dead origin node cost no lookup. One that ran for 400 ms of each second, or whose large packets did not reach the regions,
+made every region refuse. It answered Raft's heartbeats, so it kept its groups, and a third of the partitions stood still.
+
+Leading is an origin node's only job. The feeds, the share of the links and the witnessing of loans all follow the groups' leases.
+So the remedy was at hand, and promise 3 needed no new rule. The questions were what to measure, who decides, and how a node comes back.
+
+## What to measure
+
+| measure | outcome |
+|---|---|
+| Bytes sent against what the budget's gate allowed | Rejected unbuilt. A node that stutters loses its lease, so its gate allows nothing, and it looks perfect. |
+| Acknowledged bytes against the share that its groups are worth, with a fixed limit | Lost. On a narrow link all three nodes were found sick. It is kept as the mutant `slow-link-makes-origins-sick`. |
+| The same, against the other nodes on that link | Kept. It notices a total stall in about 3 real seconds at speed 10. |
+| The frontiers' ages at the relays | Kept as a backstop. On a full link they sit near the target by design, so it says nothing until a part of the margin has gone. |
+| Its own pauses, disk and commits, against the other nodes' | Kept. They still show when the node leads nothing, so they spare it hopeless trials. |
+
+Findings fill a leaky bucket in proportion to the shortfall. So a total stall is acted on soonest, and a noisy second counts for little.
+
+I guessed wrong four times, and the lab showed each:
+
+- **Acknowledged bytes are not progress.** With the relays' large packets lost, the node sent its full share for 18 real seconds, on connections that
+  broke every four. No ping came back, so nothing was proved fresh, and the worst row reached 809 s. Bytes now count only while the far end is heard. The backstop was added for whatever is next.
+- **TCP on a bad link is not just unfair, it stalls.** With a link narrowed to a twentieth, or losing 30% for all, nodes were found sick three times in 50 minutes: "0% against 2%".
+  Now a finding is weighted by the square of how well the others do.
+- **A very slow card is nearly a cut.** Raft removed the node at once, but it heard no answers, so it had nothing to compare itself with, and status named it for only 54% of the time.
+  Reports now ride on questions and not on answers, so they reach a node that cannot send.
+- **A trial can pass with no work done.** A node with 500 ms of delay was never up to date enough to be handed its group, and called itself well. The trial's clock now runs only while it leads.
+
+## Who decides
+
+*The leader of group 0,* through its log, would give one verdict, but may be the sick node. *Each node judging the others* gives three verdicts
+that can differ, so that one node hands over what another takes away, and a deaf node accuses everyone. Neither was built.
+
+*Each node judges itself,* in the loop that sends its heartbeats. One that cannot run that loop is dead to Raft already. One that can may still be unable to hand over:
+a transfer first sends the rest of the log, which is what does not get through. So after 2.5 s it stops its heartbeats, if both other voters are up, and campaigns last.
+
+A relay can be slow to one node on purpose. Evidence from one relay therefore counts half, and not at all while another node is sick or lately was.
+Without that rule, a relay that turned on each node in turn left one node leading everything (the mutant `one-relay-deposes-origins`).
+
+## Coming back
+
+Trials alone lost. On a fake clock, an hour without large packets gave 6 verdicts, so 11 moves of a group, against 1 with probes (the mutant `sick-origin-sends-no-probes`).
+Probes fit in the floor that every node keeps, which is half a percent of the link. That shows loss and a wrong MTU, but not a path that is merely slow, nor loss on the way
+back. For those there is still the trial, with its back-off.
+
+## A trainer that cannot reach the leader
+
+To the leader this is an idle trainer. Comparing rows taken would not do, since a trainer that waits for one group publishes to none.
+But every publisher watches every node, so a node that has fewer steady watchers than both others is cut from one. For lost large packets the client must break the connection,
+which `TCP_USER_TIMEOUT` does. Publishes then stall for about 24 real seconds, where they stalled for as long as the fault lasted.
+
+## Status
+
+`freshet status` asked the quickest node. If that was the one cut from its site, it called the two healthy ones down. It now prefers a node that reaches most others.
+And after a cut of two minutes, a node stayed "down" for as long again, since TCP had backed off. The same user timeout mends that.
+
+## Known limits
+
+- Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work. On a machine with no CPU to spare
+  (a load of 180 on 8 cores), it was then found sick in its turn.
+- If all nodes that lead are sick on the same link, and no worse than each other, none is named.
