@@ -13,7 +13,7 @@ So the remedy was at hand, and promise 3 needed no new rule. The questions were 
 | Bytes sent against what the budget's gate allowed | Rejected unbuilt. A node that stutters loses its lease, so its gate allows nothing, and it looks perfect. |
 | Acknowledged bytes against the share that its groups are worth, with a fixed limit | Lost. On a narrow link all three nodes were found sick. It is kept as the mutant `slow-link-makes-origins-sick`. |
 | The same, against the other nodes on that link | Kept. It notices a total stall in about 3 real seconds at speed 10. |
-| The frontiers' ages at the relays | Kept as a backstop. On a full link they sit near the target by design, so it says nothing until a part of the margin has gone. |
+| The frontiers' ages at the relays | Kept as a backstop. On a full link they sit near the target by design, so it says nothing until a part of the margin has gone. It rests for a target after an overload, when it once named two sound nodes. |
 | Its own pauses, disk and commits, against the other nodes' | Kept. They still show when the node leads nothing, so they spare it hopeless trials. |
 
 Findings fill a leaky bucket in proportion to the shortfall. So a total stall is acted on soonest, and a noisy second counts for little.

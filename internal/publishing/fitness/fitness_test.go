@@ -312,6 +312,20 @@ func TestANodeThatKeepsLosingItsGroupsIsSick(t *testing.T) {
 	}
 }
 
+func TestTheLastNodeToRecoverFromAnOverloadIsNotSick(t *testing.T) {
+	s := newSite(t)
+	for _, n := range s.nodes {
+		n.wastesBytes = true
+	}
+	s.run(target / 2)
+	s.nodes[0].heal()
+	s.nodes[1].heal()
+	s.run(target)
+	s.nodes[2].heal()
+	s.run(target)
+	s.expectVerdicts(0, 0, 0)
+}
+
 func TestATrialDoesNotEndBeforeTheNodeHasLed(t *testing.T) {
 	s := newSite(t)
 	n := s.nodes[0]

@@ -19,6 +19,9 @@ type frontiers struct {
 	groups []int
 	// lastMoved is by region.
 	lastMoved map[string]movement
+	// recoveringUntil is a target after most other groups were last late in a region. After a cut or an
+	// overload, frontiers stand still while the backlog is sent, and some nodes finish well before others.
+	recoveringUntil map[string]time.Duration
 }
 
 // movement says that at some time, the freshest of a node's partitions was found to be up to date as of another.
@@ -45,13 +48,16 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 			continue
 		}
 		slices.Sort(otherAges)
-		age, usual := slices.Min(ownAges), otherAges[(len(otherAges)-1)/2]
+		age, usual := slices.Min(ownAges), otherAges[len(otherAges)/2]
 		last, known := f.lastMoved[region]
 		if !known || now-age > last.asOf+f.patience/2 {
 			last = movement{at: now, asOf: now - age}
 			f.lastMoved[region] = last
 		}
-		if now-last.at > 2*f.patience && age > f.target && usual <= f.target {
+		if usual > f.target+f.patience {
+			f.recoveringUntil[region] = now + f.target
+		}
+		if now-last.at > 2*f.patience && age > f.target && usual <= f.target && now >= f.recoveringUntil[region] {
 			findings[region] = finding{health.Present, fmt.Sprintf("its partitions stood still in %s at %v behind, while other origin nodes' were %v behind",
 				region, age.Round(time.Second), usual.Round(time.Second))}
 		}

@@ -92,7 +92,7 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 	fewPublishers := &symptom{Symptom: health.NewSymptom(patience + SteadyPublisher + reconnection)}
 	return &Judge{
 		patience: patience, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
-		frontiers: frontiers{target: target, patience: patience},
+		frontiers: frontiers{target: target, patience: patience, recoveringUntil: map[string]time.Duration{}},
 		backoff:   health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
 	}
 }
