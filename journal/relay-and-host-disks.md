@@ -1,5 +1,7 @@
 # Relays and hosts keep checkpoints, and no log
 
+[They no longer do](a-tenth-of-the-disk-writes.md).
+
 **The problem.** A host must come back quickly with its shard, and never go backward, even from an old disk with good checksums.
 
 Because the disk may be old, nothing on it can show that the host holds what it served. That proof has to come from the relays

@@ -19,6 +19,7 @@
 //	                        ◄──     Progress{from, to}
 //
 // Before that, a receiver may have the sender vouch for rows that it has at hand (vouch.go).
+// One that has just started has the rows that it surely lacks sent ahead of the digests (fill.go).
 // [State] names these steps, and package scenarios shows them message by message.
 //
 // A first load, a catch-up and a failover differ only in how much

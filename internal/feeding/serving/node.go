@@ -7,11 +7,11 @@
 //
 // # How a restarted host becomes ready
 //
-// The host loads its checkpoints. They prove neither thing, since the disk may be an old one,
-// so each copy starts as [Restoring] (ready.go) and refuses. Each subscribes to all of its
-// partition's relays (host.go). A session first compares the two copies, then streams what the
-// host lacks, and is then caught up (package feed). Along the way the relay sends Progress messages,
-// which move the copy's frontier, and date it by the origin's marks (package frontier).
+// The host loads the checkpoints of its last clean stop, if it has any. They prove neither thing, since the disk
+// may be an old one, so each copy starts as [Restoring] (ready.go) and refuses. Each takes the bulk of its missing
+// rows from one relay (fill.go), and then subscribes to the others (host.go). A session first compares
+// the two copies, then streams what the host lacks, and is then caught up (package feed). Along the way the relay
+// sends Progress messages, which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
 // The copy is restored as soon as either of these holds:
 //
