@@ -50,7 +50,8 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 		slices.Sort(otherAges)
 		age, usual := slices.Min(ownAges), otherAges[len(otherAges)/2]
 		last, known := f.lastMoved[region]
-		if !known || now-age > last.asOf+f.patience/2 {
+		// It can also move back, as when relays start on old disks.
+		if !known || (now-age-last.asOf).Abs() > f.patience/2 {
 			last = movement{at: now, asOf: now - age}
 			f.lastMoved[region] = last
 		}
