@@ -76,7 +76,8 @@ func (o *Origin) Read(ctx context.Context, table string, ids []uint64) ([]Publis
 	}
 	rows := make([]PublishedRow, len(ids))
 	for i, value := range answer.Values {
-		if rows[i].Version = answer.Versions[i]; len(value) > 0 {
+		rows[i].Version = answer.Versions[i]
+		if len(value) > 0 {
 			rows[i].Value = value
 		}
 	}

@@ -98,7 +98,8 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 			if i == 0 && errors.Is(err, errWrongRelay) && len(d.remembered) == 0 {
 				return nil, err
 			}
-			if d.setTrouble(err); attempt == 0 {
+			d.setTrouble(err)
+			if attempt == 0 {
 				d.log.Warn("a relay does not answer; trying on", "error", err)
 			}
 		}

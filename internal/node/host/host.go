@@ -84,7 +84,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	h.port = listener
-	if h.address, err = advertised(options.Advertise, listener.Address()); err != nil {
+	h.address, err = advertised(options.Advertise, listener.Address())
+	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	h.name = cmp.Or(options.Name, h.address)

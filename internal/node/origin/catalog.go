@@ -88,7 +88,8 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 		}
 		poll, complete := o.poll(ctx, others)
 		// The first catalog must not contradict rows that are still being loaded, or that only a silent node holds.
-		if known = o.replica.Catalog(); known == nil && len(complete) < o.shape.Partitions {
+		known = o.replica.Catalog()
+		if known == nil && len(complete) < o.shape.Partitions {
 			continue
 		}
 		if !o.leads(0) {

@@ -77,7 +77,8 @@ func explainRegion(cluster *config.Config, region config.Region, p partition.ID,
 			}
 		}
 	}
-	if ages = slices.DeleteFunc(ages, func(age int64) bool { return age < 0 }); len(ages) > 0 {
+	ages = slices.DeleteFunc(ages, func(age int64) bool { return age < 0 })
+	if len(ages) > 0 {
 		told.DueIn = durationpb.New(cluster.Staleness.Target - time.Duration(slices.Min(ages))*time.Millisecond)
 	}
 	return told

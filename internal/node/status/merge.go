@@ -182,7 +182,8 @@ func (m *merger) addRegion(configured config.Region) {
 	m.status.Regions = append(m.status.Regions, region)
 
 	m.warnOfRefusedPeers(configured.Relays)
-	if m.warnOfRelays(region, silent); region.RelaysUp > 0 {
+	m.warnOfRelays(region, silent)
+	if region.RelaysUp > 0 {
 		m.warnOfAge(region, unfed)
 		m.warnOfHosts(region, held.unserved(), hosts)
 	}

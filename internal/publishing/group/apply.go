@@ -11,7 +11,7 @@ import (
 )
 
 // proposal waits for the entry at its index. A leader never overwrites its own
-// log and proposals end with its reign, so that entry is the one proposed.
+// log and proposals end with its leadership, so that entry is the one proposed.
 type proposal struct {
 	index uint64
 	at    time.Duration
@@ -26,7 +26,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
 	}
 	if done != nil {
-		m.reign.proposals = append(m.reign.proposals, proposal{m.last.Index + 1, now, done})
+		m.leadership.proposals = append(m.leadership.proposals, proposal{m.last.Index + 1, now, done})
 	}
 	m.drive(now)
 	return nil
@@ -34,12 +34,12 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 
 // nameTerm reports whether the member leads, and has its term's entry in the log.
 func (m *member) nameTerm(now time.Duration) bool {
-	r := m.reign
+	r := m.leadership
 	if r != nil && !r.named && m.raft.Propose(m.node.options.TermEntry()) == nil {
 		r.named = true
 		m.drive(now)
 	}
-	return r != nil && r.named && m.reign == r
+	return r != nil && r.named && m.leadership == r
 }
 
 // restingBytes is the most that a follower lets gather.
@@ -49,7 +49,7 @@ const restingBytes = 4 << 20
 // applies them in bulk, at each confirmation. What the entries of one group touch in common
 // then comes into the processor's cache once, and the lane wakes once.
 func (m *member) resting() bool {
-	if m.reign != nil || m.leader == raft.None || len(m.confirmed) > 0 || len(m.pending) > 0 {
+	if m.leadership != nil || m.leader == raft.None || len(m.confirmed) > 0 || len(m.pending) > 0 {
 		return false
 	}
 	bytes := 0
@@ -78,7 +78,7 @@ func (m *member) apply(message *raftpb.Message) {
 		if e.GetType() == raftpb.EntryConfChange {
 			m.applyRoster()
 		}
-		if r := m.reign; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
+		if r := m.leadership; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
 		}
 	}
@@ -109,11 +109,11 @@ func (m *member) applyRoster() {
 
 // failRequests ends all that waits on this member.
 func (m *member) failRequests() {
-	if m.reign != nil {
-		for _, p := range m.reign.proposals {
+	if m.leadership != nil {
+		for _, p := range m.leadership.proposals {
 			p.done(0, ErrNotLeader)
 		}
-		m.reign.proposals = nil
+		m.leadership.proposals = nil
 	}
 	m.failConfirmations()
 }

@@ -39,13 +39,13 @@ type comparison struct {
 // member agrees with it, it then tells the machine to audit what it feeds.
 func (n *Node) Audit() {
 	for _, g := range n.groups {
-		g.auditWanted = g.auditWanted || g.member != nil && g.member.reign != nil
+		g.auditWanted = g.auditWanted || g.member != nil && g.member.leadership != nil
 	}
 }
 
 // compare begins a round, if this member leads and one is due.
 func (m *member) compare(now time.Duration) {
-	r := m.reign
+	r := m.leadership
 	if every := m.node.options.AuditEvery; every > 0 && now >= m.auditAt {
 		m.auditAt, m.auditWanted = now+every, m.auditWanted || r != nil
 	}
@@ -61,7 +61,7 @@ func (m *member) compare(now time.Duration) {
 		}
 		var entry []byte
 		m.onMachine(func(time.Duration) { entry = m.machine.BeginDigest(round) }, func(now time.Duration) {
-			if m.reign == r {
+			if m.leadership == r {
 				_ = m.propose(now, entry, nil) // what called for the round will call for another
 			}
 		})
@@ -141,7 +141,7 @@ func (m *member) judge(now time.Duration) {
 
 // endAudit runs outcome on the machine's lane, if an audit was waiting for this round.
 func (m *member) endAudit(round uint64, outcome func()) {
-	if r := m.reign; r != nil && r.auditAfter == round {
+	if r := m.leadership; r != nil && r.auditAfter == round {
 		r.auditAfter, m.auditWanted = 0, false
 		m.onMachine(func(time.Duration) { outcome() }, nil)
 	}

@@ -36,8 +36,8 @@ type confirmations struct {
 type confirmation struct {
 	serial, index uint64
 	asOf          time.Duration
-	// reign is the member's at asOf, if it had one.
-	reign *reign
+	// leadership is the member's at asOf, if it had one.
+	leadership *leadership
 	// onQuorum is called at once, onApplied on the machine's lane. Any of the three may be nil.
 	onQuorum, onApplied func(now time.Duration)
 	onFailure           func()
@@ -51,13 +51,13 @@ func (c confirmation) fail() {
 
 func (m *member) confirm(now time.Duration, c confirmation) {
 	// A lone voter would confirm itself, on the word of one disk.
-	able := m.roster.voters() > 1 && (m.established() || m.reign == nil && m.leader != raft.None)
+	able := m.roster.voters() > 1 && (m.established() || m.leadership == nil && m.leader != raft.None)
 	if !able || len(m.asked)+len(m.confirmed) >= maxConfirmations {
 		c.fail()
 		return
 	}
 	// The serial is random, so that an answer meant for an earlier run cannot match it.
-	c.serial, c.asOf, c.reign = m.node.options.Random.Uint64(), now, m.reign
+	c.serial, c.asOf, c.leadership = m.node.options.Random.Uint64(), now, m.leadership
 	m.asked = append(m.asked, c)
 	m.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.serial))
 }
@@ -73,7 +73,7 @@ func (m *member) confirmRegularly(now time.Duration) {
 	}
 	if now >= m.confirmAt {
 		m.confirmAt = now + confirmEvery - TickEvery/2
-		if m.reign == nil && now-m.currentAsOf < followEvery {
+		if m.leadership == nil && now-m.currentAsOf < followEvery {
 			return
 		}
 		m.barrier(now, func(time.Duration) { m.machine.Confirm(now) }, nil)
@@ -90,7 +90,7 @@ func (m *member) takeConfirmations(now time.Duration, states []raft.ReadState) {
 		}
 		c := m.asked[i]
 		m.asked = slices.Delete(m.asked, i, i+1)
-		if c.reign != nil && c.reign == m.reign {
+		if c.leadership != nil && c.leadership == m.leadership {
 			m.renewLease(now, c.asOf)
 			if c.onQuorum != nil {
 				c.onQuorum(now)
@@ -120,7 +120,7 @@ func (m *member) failConfirmations() {
 }
 
 func (m *member) renewLease(now, asOf time.Duration) {
-	r := m.reign
+	r := m.leadership
 	if now < r.began+leaseWait {
 		return
 	}
@@ -136,8 +136,8 @@ func (m *member) renewLease(now, asOf time.Duration) {
 func (n *Node) Leases(now time.Duration) (groups []int, until time.Duration) {
 	until = now + leaseTime
 	for _, g := range n.groups {
-		if m := g.member; n.err == nil && m != nil && m.reign != nil && m.reign.leaseEnd > now+2*TickEvery {
-			groups, until = append(groups, g.number), min(until, m.reign.leaseEnd)
+		if m := g.member; n.err == nil && m != nil && m.leadership != nil && m.leadership.leaseEnd > now+2*TickEvery {
+			groups, until = append(groups, g.number), min(until, m.leadership.leaseEnd)
 		}
 	}
 	return groups, until

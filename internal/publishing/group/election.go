@@ -36,8 +36,8 @@ type election struct {
 	mayStepDownAt time.Duration
 }
 
-// reign is the time for which a member leads in one term.
-type reign struct {
+// leadership is the time for which a member leads in one term.
+type leadership struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
@@ -114,38 +114,38 @@ func (m *member) observe(now time.Duration) {
 	}
 	m.leader = status.Lead
 	leading := status.RaftState == raft.StateLeader
-	if m.reign != nil && (!leading || m.reign.term != m.hard.Term) {
-		if now > m.reign.transferUntil {
+	if m.leadership != nil && (!leading || m.leadership.term != m.hard.Term) {
+		if now > m.leadership.transferUntil {
 			m.node.depositions++
 		}
 		m.abdicate()
 		m.postpone(now)
 	}
-	if leading && m.reign == nil {
-		m.reign, m.leaderlessTerms = &reign{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
+	if leading && m.leadership == nil {
+		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.log.Info("leading", "term", m.hard.Term)
 	}
 }
 
 func (m *member) abdicate() {
-	if m.reign == nil {
+	if m.leadership == nil {
 		return
 	}
-	m.log.Info("no longer leading", "term", m.reign.term)
+	m.log.Info("no longer leading", "term", m.leadership.term)
 	m.failRequests()
-	if m.reign.leased {
+	if m.leadership.leased {
 		m.onMachine(func(time.Duration) { m.machine.SetLeading(false) }, nil)
 	}
-	m.reign = nil
+	m.leadership = nil
 }
 
 // established reports whether the member leads, and has applied all of earlier terms.
-func (m *member) established() bool { return m.reign != nil && m.handed.Term == m.reign.term }
+func (m *member) established() bool { return m.leadership != nil && m.handed.Term == m.leadership.term }
 
 func (m *member) lead(now time.Duration) {
-	r := m.reign
+	r := m.leadership
 	m.nameTerm(now) // even if it has nothing to propose, so that the machine knows that the last term has ended
-	if m.reign != r {
+	if m.leadership != r {
 		return
 	}
 	for id, progress := range m.progress() {
@@ -184,13 +184,13 @@ func (m *member) progress() map[uint64]tracker.Progress {
 // keepsUp reports whether another member has all that was applied by the last tick.
 func (m *member) keepsUp(id uint64) bool {
 	progress := m.progress()[id]
-	return progress.State == tracker.StateReplicate && progress.Match >= m.reign.handed
+	return progress.State == tracker.StateReplicate && progress.Match >= m.leadership.handed
 }
 
 // handOver passes leadership to a voter that has just answered, if it would lead better.
 func (m *member) handOver(now time.Duration, a *answer) {
 	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
-	if place >= 0 && now-m.reign.began > settleTime && m.wouldLeadBetter(now, a, place) && m.keepsUp(a.ID) {
+	if place >= 0 && now-m.leadership.began > settleTime && m.wouldLeadBetter(now, a, place) && m.keepsUp(a.ID) {
 		m.transfer(now, a.ID)
 		m.drive(now)
 	}
@@ -204,15 +204,15 @@ func (m *member) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
 		return false
 	case m.unfit():
 		// The first to answer would do, but one that is warm and reaches as far is given time to answer too.
-		return a.Warm && a.Reach >= m.condition.Reach || a.Reach > 0 && now-m.reign.fitAt > 2*askIdly
-	case a.Reach > m.condition.Reach && now-m.reign.furthestAt > settleTime:
+		return a.Warm && a.Reach >= m.condition.Reach || a.Reach > 0 && now-m.leadership.fitAt > 2*askIdly
+	case a.Reach > m.condition.Reach && now-m.leadership.furthestAt > settleTime:
 		return true
 	}
 	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.condition.Warm)
 }
 
 func (m *member) transfer(now time.Duration, to uint64) {
-	m.reign.transferUntil = now + 2*quorumTicks*TickEvery
+	m.leadership.transferUntil = now + 2*quorumTicks*TickEvery
 	m.raft.TransferLeader(to)
 }
 
@@ -248,7 +248,7 @@ func (m *member) resign(now time.Duration) bool {
 func (n *Node) Resign(now time.Duration) (leading bool) {
 	for _, g := range n.groups {
 		g.leaving = true
-		if m := g.member; m != nil && m.reign != nil {
+		if m := g.member; m != nil && m.leadership != nil {
 			leading = m.resign(now) || leading
 			m.drive(now)
 		}

@@ -11,8 +11,8 @@ func (n *Node) ForgetFloor() { n.eachMember(func(m *member) { m.floor = position
 // SkipLeaseWait has a new leader take its lease at once.
 func (n *Node) SkipLeaseWait() {
 	n.eachMember(func(m *member) {
-		if m.reign != nil && !m.reign.leased {
-			m.reign.began -= leaseWait
+		if m.leadership != nil && !m.leadership.leased {
+			m.leadership.began -= leaseWait
 		}
 	})
 }

@@ -86,14 +86,14 @@ func (m *member) isFitVoter(now time.Duration, s seat) bool {
 // get through, while heartbeats do. But then the leader's log is the longest, and it will
 // vote for nobody. So both other voters must be up, to elect one of themselves.
 func (m *member) mustStepDown(now time.Duration) bool {
-	if !m.unfit() || now-m.reign.fitAt < handoverPatience || now < m.mayStepDownAt {
+	if !m.unfit() || now-m.leadership.fitAt < handoverPatience || now < m.mayStepDownAt {
 		return false
 	}
 	others, hasSuccessor := 0, false
 	for _, s := range m.roster.Seats {
 		if s.Voter && m.seated(now, s.Node) {
 			others++
-			hasSuccessor = hasSuccessor || m.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= m.reign.handed
+			hasSuccessor = hasSuccessor || m.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= m.leadership.handed
 		}
 	}
 	return others == seats-1 && hasSuccessor
@@ -128,9 +128,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		}
 		switch m := g.member; {
 		case m == nil || m.raft == nil || !m.admitted:
-		case m.reign != nil:
+		case m.leadership != nil:
 			sample.Commit = max(sample.Commit, m.commitWait(now))
-			if now-m.reign.began > rampUp {
+			if now-m.leadership.began > rampUp {
 				sample.Groups = append(sample.Groups, g.number)
 				sample.Share += 1 / float64(len(n.groups))
 			}
@@ -152,9 +152,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 
 // commitWait is how long a leader's oldest publish, or its next proof of freshness, has been waiting.
 func (m *member) commitWait(now time.Duration) time.Duration {
-	since := max(m.currentAsOf, m.reign.began)
-	if len(m.reign.proposals) > 0 {
-		since = min(since, m.reign.proposals[0].at)
+	since := max(m.currentAsOf, m.leadership.began)
+	if len(m.leadership.proposals) > 0 {
+		since = min(since, m.leadership.proposals[0].at)
 	}
 	return now - since
 }

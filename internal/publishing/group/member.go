@@ -54,8 +54,8 @@ type member struct {
 
 	election
 	confirmations
-	reign   *reign // nil unless it leads
-	fetchAt time.Duration
+	leadership *leadership // nil unless it leads
+	fetchAt    time.Duration
 }
 
 type pendingRoster struct {
@@ -162,11 +162,11 @@ func (m *member) tick(now time.Duration) {
 	if !m.admitted {
 		return
 	}
-	if m.reign != nil && m.mustStepDown(now) {
+	if m.leadership != nil && m.mustStepDown(now) {
 		m.stepDown(now)
 		return
 	}
-	if m.reign != nil {
+	if m.leadership != nil {
 		m.lead(now)
 		m.recordOverrides(now)
 	} else {
@@ -181,7 +181,7 @@ func (m *member) tick(now time.Duration) {
 // releaseEntries leaves to the disk what has been applied, and sent to every member that is keeping up.
 func (m *member) releaseEntries() {
 	done := m.handed.Index
-	if m.reign != nil {
+	if m.leadership != nil {
 		for _, progress := range m.progress() {
 			if progress.State == tracker.StateReplicate {
 				done = min(done, progress.Next-1)
@@ -208,7 +208,7 @@ func (m *member) poll() {
 		}
 		m.condition = condition
 		for _, note := range condition.Notes {
-			if m.reign != nil {
+			if m.leadership != nil {
 				_ = m.propose(now, note, nil) // notes may be lost
 			}
 		}

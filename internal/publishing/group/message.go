@@ -161,7 +161,8 @@ func decodeRaft(body []byte) (*raftpb.Message, error) {
 		return nil, err
 	}
 	for i, e := range r.Entries {
-		if e.Data, body, err = cutPiece(body); err != nil {
+		e.Data, body, err = cutPiece(body)
+		if err != nil {
 			return nil, err
 		}
 		if r.GetType() == raftpb.MsgApp && e.GetIndex() != r.GetIndex()+1+uint64(i) {

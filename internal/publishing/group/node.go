@@ -140,7 +140,7 @@ func (n *Node) Barrier(now time.Duration, group int, done func(error)) {
 }
 
 func (n *Node) leader(group int) (*member, error) {
-	if m := n.groups[group].member; n.err == nil && m != nil && m.reign != nil {
+	if m := n.groups[group].member; n.err == nil && m != nil && m.leadership != nil {
 		return m, nil
 	}
 	return nil, ErrNotLeader
@@ -165,7 +165,8 @@ func (n *Node) run(lane Lane, work func(now time.Duration) error, then func(now 
 	}
 	var err error
 	n.options.World.Go(lane, func(now time.Duration) { err = work(now) }, func(now time.Duration) {
-		if n.fail(err); n.err == nil && then != nil {
+		n.fail(err)
+		if n.err == nil && then != nil {
 			then(now)
 		}
 	})

@@ -30,9 +30,9 @@ func (m *member) recordOverrides(now time.Duration) {
 			carried = append(carried, m.answers[node].Override)
 		}
 	}
-	r := m.reign
+	r := m.leadership
 	for _, entry := range carried {
-		if entry == nil || m.reign != r || containsEntry(r.overrides, entry) {
+		if entry == nil || m.leadership != r || containsEntry(r.overrides, entry) {
 			continue
 		}
 		index := m.last.Index + 1
@@ -46,10 +46,10 @@ func (m *member) recordOverrides(now time.Duration) {
 
 // recordedOverrides lists the entries that the member has committed, if it leads.
 func (m *member) recordedOverrides() [][]byte {
-	if m.reign == nil || m.hard.Commit < m.reign.lastOverride {
+	if m.leadership == nil || m.hard.Commit < m.leadership.lastOverride {
 		return nil
 	}
-	return m.reign.overrides
+	return m.leadership.overrides
 }
 
 func (g *group) forgetOverride(recorded [][]byte) {

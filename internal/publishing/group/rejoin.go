@@ -146,7 +146,8 @@ func (g *group) reconsider(now time.Duration) {
 	if g.waiting == "" && waiting != "" {
 		g.askAt = 0
 	}
-	if g.waiting = waiting; !g.warned && now-g.waitingSince > absence {
+	g.waiting = waiting
+	if !g.warned && now-g.waitingSince > absence {
 		g.warned = true
 		g.log.Warn("waiting to join the group", "reason", waiting)
 	}

@@ -39,7 +39,7 @@ func (n *Node) Status(now time.Duration) []Status {
 		}
 		if m := g.member; m != nil {
 			self, _ := m.roster.find(m.id)
-			s.Voting, s.Leading = m.admitted && self.Voter, m.reign != nil
+			s.Voting, s.Leading = m.admitted && self.Voter, m.leadership != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			if s.Waiting == "" {
@@ -55,8 +55,8 @@ func (n *Node) Status(now time.Duration) []Status {
 func (n *Node) Terms() map[uint32]uint64 {
 	terms := map[uint32]uint64{}
 	for _, g := range n.groups {
-		if m := g.member; n.err == nil && m != nil && m.reign != nil {
-			terms[uint32(g.number)] = m.reign.term
+		if m := g.member; n.err == nil && m != nil && m.leadership != nil {
+			terms[uint32(g.number)] = m.leadership.term
 		}
 	}
 	return terms

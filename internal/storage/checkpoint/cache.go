@@ -86,7 +86,8 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", folder, err), lock.Close())
 	}
-	if err = c.sign(); errors.Is(err, disk.ErrForeign) {
+	err = c.sign()
+	if errors.Is(err, disk.ErrForeign) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if err := errors.Join(err, disk.RemoveUnfinished(folder)); err != nil {
@@ -104,7 +105,8 @@ func (c *Cache) setAside(cause error) error {
 			err = errors.Join(err, c.folder.Rename(name, asidePrefix+name))
 		}
 	}
-	if err = errors.Join(err, c.folder.SyncFolder()); err != nil {
+	err = errors.Join(err, c.folder.SyncFolder())
+	if err != nil {
 		return err
 	}
 	return disk.RemoveClusterID(c.folder)

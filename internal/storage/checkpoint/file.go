@@ -74,7 +74,8 @@ func Read(folder disk.FS, name, label string, load func(io.Reader) error) error 
 // Decode is Read from a stream.
 func Decode(file io.Reader, label string, load func(io.Reader) error) (err error) {
 	r := &reader{file: file, chain: xxh3.HashString(label)}
-	if r.err = r.readHeader(); r.err == nil {
+	r.err = r.readHeader()
+	if r.err == nil {
 		err = load(r)
 	}
 	if r.err != nil && r.err != io.EOF {
@@ -158,10 +159,12 @@ func (r *reader) readChunk() error {
 		return err
 	}
 	end := lengthBytes + length
-	if r.chain = xxh3.HashSeed(r.chunk[:end], r.chain); r.chain != binary.LittleEndian.Uint64(r.chunk[end:]) {
+	r.chain = xxh3.HashSeed(r.chunk[:end], r.chain)
+	if r.chain != binary.LittleEndian.Uint64(r.chunk[end:]) {
 		return r.damaged("a checksum fails")
 	}
-	if r.verified = r.chunk[lengthBytes:end]; length > 0 {
+	r.verified = r.chunk[lengthBytes:end]
+	if length > 0 {
 		return nil
 	}
 	if n, _ := r.file.Read(make([]byte, 1)); n > 0 {

@@ -182,7 +182,8 @@ func (f *Folders) Tables() (tables []client.Table) {
 // List is part of snapshot.Source. One table's pages of one partition must be asked for one at a time.
 func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	table, err := f.cluster.Table(request.Table)
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	err = errors.Join(err, ctx.Err())
+	if err != nil {
 		return nil, err
 	}
 	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition)}
