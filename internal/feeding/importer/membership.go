@@ -19,7 +19,7 @@ func (n *Node) followCatalog(recorded *catalog.Catalog) {
 	for base := range n.Copies {
 		base.Lock()
 		if in := base.RemoteInbound(); in != nil && !base.Policy.(*relayCopy).mayImport() {
-			base.Unsubscribe(in)
+			in.Unsubscribe()
 		}
 		base.Unlock()
 	}

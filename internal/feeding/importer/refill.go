@@ -119,7 +119,7 @@ func (c *relayCopy) tickRefill(now time.Duration) {
 	switch {
 	case in == nil:
 	case in.Refill == nil && c.wantsRefill():
-		c.Unsubscribe(in) // the next session will begin with a refill
+		in.Unsubscribe() // the next session will begin with a refill
 	case fetchOf(in) != nil:
 		f := fetchOf(in)
 		_, _, bytes := f.rows.Rows.Size()
@@ -218,8 +218,8 @@ func (c *relayCopy) endFetch(now time.Duration, in *replica.Inbound, cause error
 	c.fetchedAt = now
 	candidates := in.Receiver.FetchedRows(f.rows, f.above, &f.accepted)
 	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.Peer.Remote.Name, table, r) }
-	c.BeginChecks(in, candidates)
-	c.ContinueChecks(now, in)
+	in.BeginChecks(candidates)
+	in.ContinueChecks(now)
 }
 
 func (f *fetch) hangUp() {

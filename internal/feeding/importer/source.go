@@ -56,7 +56,7 @@ func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer
 		if !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
 			c.subscribe(now, peer)
 		} else if in := c.InboundFrom(peer); in != nil {
-			c.Unsubscribe(in)
+			in.Unsubscribe()
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		if c.action.Claim && current.Peer.Remote.Site == site && !replaced {
 			return
 		}
-		c.Unsubscribe(current)
+		current.Unsubscribe()
 	}
 	if c.action.Claim && source != nil && now >= c.nextClaim {
 		c.subscribe(now, source)

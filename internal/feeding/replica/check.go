@@ -42,13 +42,14 @@ type checking struct {
 }
 
 // BeginChecks sets out some rows for a session's sender to vouch for.
-func (c *Copy) BeginChecks(in *Inbound, candidates vouch.Candidates) {
+func (in *Inbound) BeginChecks(candidates vouch.Candidates) {
+	c := in.copy
 	rows := cmp.Or(c.Node.hooks.CheckedRows, checkedRows)
 	in.checker = vouch.NewChecker(candidates, vouch.NewHasher(in.secret), in.Receiver.SenderTables, rows)
 }
 
 // ContinueChecks takes the session as far as it can go without hearing from its sender, or from a host.
-func (c *Copy) ContinueChecks(now time.Duration, in *Inbound) {
+func (in *Inbound) ContinueChecks(now time.Duration) {
 	for in.Refill == nil || !in.Refill.Fetching() {
 		switch {
 		case in.checker != nil && !in.checker.Done():
@@ -62,7 +63,7 @@ func (c *Copy) ContinueChecks(now time.Duration, in *Inbound) {
 			}
 		case !in.ownRowsChecked && in.Receiver.PrecedesOverride():
 			in.ownRowsChecked = true
-			c.BeginChecks(in, in.Receiver.RestampedRows())
+			in.BeginChecks(in.Receiver.RestampedRows())
 		default:
 			in.Post(&wire.Message{Body: &wire.Message_Check{Check: in.Receiver.LastCheck()}})
 			return
@@ -79,7 +80,8 @@ func (in *Inbound) ask() {
 }
 
 // startChecks follows a session's Start.
-func (c *Copy) startChecks(now time.Duration, in *Inbound, start *wire.Start) {
+func (in *Inbound) startChecks(now time.Duration, start *wire.Start) {
+	c := in.copy
 	if !start.AwaitsChecks {
 		if in.Refill != nil {
 			in.Refill.Skip()
@@ -91,10 +93,11 @@ func (c *Copy) startChecks(now time.Duration, in *Inbound, start *wire.Start) {
 	for _, id := range lost {
 		c.DropTable(id, restamped)
 	}
-	c.ContinueChecks(now, in)
+	in.ContinueChecks(now)
 }
 
-func (c *Copy) handleChecked(now time.Duration, in *Inbound, answer *wire.Checked) error {
+func (in *Inbound) handleChecked(now time.Duration, answer *wire.Checked) error {
+	c := in.copy
 	if in.checker == nil {
 		return errors.New("an answer came to no check")
 	}
@@ -102,7 +105,7 @@ func (c *Copy) handleChecked(now time.Duration, in *Inbound, answer *wire.Checke
 	if err := in.checker.Take(answer); err != nil {
 		return err
 	}
-	c.ContinueChecks(now, in)
+	in.ContinueChecks(now)
 	if c.Partition.Changed != changed {
 		c.NotifyAll()
 		c.endIfBasesChanged(in)
@@ -110,11 +113,12 @@ func (c *Copy) handleChecked(now time.Duration, in *Inbound, answer *wire.Checke
 	return nil
 }
 
-func (c *Copy) answerCheck(now time.Duration, out *Outbound, check *wire.Check) {
+func (out *Outbound) answerCheck(now time.Duration, check *wire.Check) {
+	c := out.copy
 	answer, err := out.Sender.HandleCheck(check)
 	switch {
 	case err != nil:
-		c.fail(out, err)
+		out.fail(err)
 	case answer == nil:
 		out.notify()
 	case !c.Partition.Rows.Damaged():

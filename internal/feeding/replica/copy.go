@@ -15,8 +15,9 @@ import (
 
 // Copy is a node's copy of one partition.
 //
-// Save, Saved, Unsaved, Load, Status, Damaged, Digest, Read and List take the copy's lock themselves.
-// The other methods, and the fields below the lock, are for its Policy, which must hold it.
+// The methods that a driver calls take the copy's lock themselves: those that save and load it (image.go, redo.go,
+// Saved and Unsaved), and Status, Damaged, Digest, Read and List. The other methods, the fields
+// below the lock, and the copy's sessions are for its Policy, which must hold it.
 type Copy struct {
 	Node    *Node
 	Options *Options
@@ -126,10 +127,10 @@ func (c *Copy) disconnect(peer *Peer) {
 	c.Lock()
 	defer c.Unlock()
 	if out := c.OutboundTo(peer); out != nil {
-		c.closeOutbound(out, keepThroughCut)
+		out.close(keepThroughCut)
 	}
 	if in := c.InboundFrom(peer); in != nil {
-		c.closeInbound(in)
+		in.close()
 	}
 	delete(c.retryAt, peer)
 	c.Policy.HandleDisconnect(peer)

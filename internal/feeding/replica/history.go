@@ -90,8 +90,9 @@ func (c *Copy) followHistory(sender history.Position, before row.Version) {
 }
 
 // rejectDiverged ends a session whose sender has followed another log. Only the copy that is on the lost one should raise the alarm.
-func (c *Copy) rejectDiverged(now time.Duration, in *Inbound, senderIsCurrent bool) {
-	c.Unsubscribe(in)
+func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
+	c := in.copy
+	in.Unsubscribe()
 	c.retryAt[in.Peer] = now + retryAfterDiverged
 	if now >= c.divergence.nextWarning {
 		c.divergence.nextWarning = now + time.Minute

@@ -94,7 +94,8 @@ func (in *Inbound) Hurry(now, awaited time.Duration) {
 	in.Post(&wire.Message{Body: &wire.Message_Hurry{Hurry: &wire.Hurry{}}})
 }
 
-func (c *Copy) closeInbound(in *Inbound) {
+func (in *Inbound) close() {
+	c := in.copy
 	if in.Refill != nil {
 		in.Refill.Close()
 	}
@@ -103,13 +104,13 @@ func (c *Copy) closeInbound(in *Inbound) {
 
 func (c *Copy) unsubscribeFromAll() {
 	for _, in := range slices.Clone(c.Inbound) {
-		c.Unsubscribe(in)
+		in.Unsubscribe()
 	}
 }
 
 // Unsubscribe ends a session, and tells its sender.
-func (c *Copy) Unsubscribe(in *Inbound) {
-	c.closeInbound(in)
+func (in *Inbound) Unsubscribe() {
+	in.close()
 	in.Post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
 }
 
@@ -132,7 +133,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.Policy.HandleOther(peer, context, message)
 	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt:
 		if out := c.OutboundTo(peer); out != nil && out.Number == message.Session {
-			c.handleAsSender(context.Now, out, message)
+			out.handle(context.Now, message)
 		}
 	default:
 		in := c.InboundFrom(peer)
@@ -140,16 +141,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			c.Policy.HandleOther(peer, context, message)
 			return
 		}
-		sender, before := in.senderPosition(message), c.Position()
-		if !sender.MayFeed(before) {
-			c.rejectDiverged(context.Now, in, message.Position.GetCurrent())
-			return
-		}
-		if err := c.handleAsReceiver(in, context, incarnation, message); err != nil {
-			c.Log.Warn("beginning a feed again", "from", peer.Remote.Name, "error", err)
-			c.Unsubscribe(in)
-		}
-		c.followHistory(sender, before.Highest)
+		in.handle(context, incarnation, message)
 	}
 }
 
@@ -165,13 +157,30 @@ func (c *Copy) prepare(peer *Peer, context feed.Context, message *wire.Message) 
 	return in.Receiver.Prepare(context, message)
 }
 
-func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation uint64, message *wire.Message) error {
+// handle takes a message from the session's sender, unless that has followed another log; see history.go.
+func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wire.Message) {
+	c := in.copy
+	sender, before := in.senderPosition(message), c.Position()
+	if !sender.MayFeed(before) {
+		in.rejectDiverged(context.Now, message.Position.GetCurrent())
+		return
+	}
+	if err := in.apply(context, incarnation, message); err != nil {
+		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
+		in.Unsubscribe()
+	}
+	c.followHistory(sender, before.Highest)
+}
+
+// apply does what a message says. After an error the session must end.
+func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire.Message) error {
+	c := in.copy
 	switch message.Body.(type) {
 	case *wire.Message_End:
-		c.closeInbound(in)
+		in.close()
 		return nil
 	case *wire.Message_Checked:
-		return c.handleChecked(context.Now, in, message.GetChecked())
+		return in.handleChecked(context.Now, message.GetChecked())
 	case *wire.Message_Audited:
 		c.audits++
 		c.AuditReceivers(in.Peer) // not before: a copy that is part mended would spread the rest
@@ -202,7 +211,7 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 		for _, drop := range message.GetStart().Drops {
 			c.DropTable(row.Table(drop.Table), row.Version(drop.Version))
 		}
-		c.startChecks(context.Now, in, message.GetStart())
+		in.startChecks(context.Now, message.GetStart())
 		c.endConflicting()
 	case message.GetProgress() != nil:
 		c.endBelowHorizon()
@@ -221,7 +230,7 @@ func (c *Copy) handleAsReceiver(in *Inbound, context feed.Context, incarnation u
 func (c *Copy) endIfBasesChanged(writer *Inbound) {
 	if in := c.RemoteInbound(); in != nil && in != writer && in.Receiver.State() != feed.Opening {
 		c.Log.Info("beginning a feed again, since another sender has changed rows", "from", in.Peer.Remote.Name, "other", writer.Peer.Remote.Name)
-		c.Unsubscribe(in)
+		in.Unsubscribe()
 	}
 }
 
@@ -229,7 +238,7 @@ func (c *Copy) endIfBasesChanged(writer *Inbound) {
 func (c *Copy) endConflicting() {
 	for _, suspect := range slices.Clone(c.Inbound) {
 		if slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.ConflictsWith(suspect.Receiver) }) {
-			c.Unsubscribe(suspect)
+			suspect.Unsubscribe()
 		}
 	}
 }

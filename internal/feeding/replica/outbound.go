@@ -71,11 +71,11 @@ func (c *Copy) OutboundTo(peer *Peer) *Outbound {
 
 func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, theirs history.Position) {
 	if old := c.OutboundTo(s.Peer); old != nil {
-		c.closeOutbound(old, keepForSibling)
+		old.close(keepForSibling)
 	}
 	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
-	if !c.Policy.Admit(now, s.Peer, request, theirs) || !c.attachFeed(now, out) {
+	if !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}
@@ -90,7 +90,8 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 }
 
 // attachFeed finds a session its feed. It fails if another relay of the same region has the better claim to that.
-func (c *Copy) attachFeed(now time.Duration, out *Outbound) bool {
+func (out *Outbound) attachFeed(now time.Duration) bool {
+	c := out.copy
 	remote := out.Peer.Remote
 	if remote.Site == c.Options.Self.Site {
 		out.Feed = c.Partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
@@ -105,7 +106,7 @@ func (c *Copy) attachFeed(now time.Duration, out *Outbound) bool {
 		return false
 	}
 	if region.Session != nil {
-		c.end(region.Session)
+		region.Session.end()
 	}
 	region.Session, out.Region, out.Feed = out, region, region.Feed
 	return true
@@ -127,12 +128,13 @@ func (out *Outbound) claim() failover.Claim {
 func (c *Copy) endNeedless() {
 	for _, region := range c.Regions {
 		if out := region.Session; out != nil && out.claim().Needless() {
-			c.end(out)
+			out.end()
 		}
 	}
 }
 
-func (c *Copy) closeOutbound(out *Outbound, keep retention) {
+func (out *Outbound) close(keep retention) {
+	c := out.copy
 	out.Sender.Close()
 	if out.Region != nil {
 		out.Region.Session, out.Region.keep = nil, keep
@@ -145,20 +147,21 @@ func (c *Copy) closeOutbound(out *Outbound, keep retention) {
 }
 
 // end closes a session and tells its receiver, which may subscribe again.
-func (c *Copy) end(out *Outbound) {
-	c.closeOutbound(out, keepThroughCut)
+func (out *Outbound) end() {
+	out.close(keepThroughCut)
 	out.Post(endMessage())
 }
 
-func (c *Copy) fail(out *Outbound, err error) {
+func (out *Outbound) fail(err error) {
+	c := out.copy
 	c.Log.Warn("ending a feed", "to", out.Peer.Remote.Name, "error", err)
-	c.end(out)
+	out.end()
 }
 
 // EndOutbound ends every session in which the copy sends.
 func (c *Copy) EndOutbound() {
 	for _, out := range slices.Clone(c.Outbound) {
-		c.end(out)
+		out.end()
 	}
 }
 
@@ -166,20 +169,22 @@ func (c *Copy) EndOutbound() {
 func (c *Copy) endBelowHorizon() {
 	for _, out := range slices.Clone(c.Outbound) {
 		if out.Sender.BelowHorizon() {
-			c.end(out)
+			out.end()
 		}
 	}
 }
 
-func (c *Copy) handleAsSender(now time.Duration, out *Outbound, message *wire.Message) {
+// handle takes a message from the session's receiver.
+func (out *Outbound) handle(now time.Duration, message *wire.Message) {
+	c := out.copy
 	switch body := message.Body.(type) {
 	case *wire.Message_Unsubscribe:
-		c.closeOutbound(out, keepForSibling)
+		out.close(keepForSibling)
 	case *wire.Message_Check:
-		c.answerCheck(now, out, body.Check)
+		out.answerCheck(now, body.Check)
 	case *wire.Message_Receipt:
 		if err := out.Sender.HandleReceipt(now, body.Receipt); err != nil {
-			c.fail(out, err)
+			out.fail(err)
 			return
 		}
 		if !out.Sender.Idle() || out.Sender.HasNews(c.Policy.Restored()) {
@@ -191,7 +196,7 @@ func (c *Copy) handleAsSender(now time.Duration, out *Outbound, message *wire.Me
 		c.Policy.HandleReads(now, out, body.Reads)
 	case *wire.Message_Differences:
 		if err := out.Sender.HandleDifferences(now, body.Differences); err != nil {
-			c.fail(out, err)
+			out.fail(err)
 			return
 		}
 		out.notify()
@@ -239,7 +244,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		return messages
 	}
 	if out.Sender.MissedATable() {
-		c.end(out)
+		out.end()
 		return messages
 	}
 	before := len(messages)

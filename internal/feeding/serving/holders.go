@@ -25,7 +25,7 @@ func (c *Copy) IsHolder(peer *replica.Peer) bool {
 func (c *Copy) LeaveFormerHolders() {
 	for _, in := range slices.Clone(c.Inbound) {
 		if in.Peer.Local() && !c.IsHolder(in.Peer) {
-			c.Unsubscribe(in)
+			in.Unsubscribe()
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 		if follow {
 			c.Subscribe(now, relays[i], nil)
 		} else if in := c.InboundFrom(relays[i]); in != nil {
-			c.Unsubscribe(in)
+			in.Unsubscribe()
 		}
 	}
 }

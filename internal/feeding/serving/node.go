@@ -7,11 +7,13 @@
 //
 // # How a restarted host becomes ready
 //
-// The host loads the checkpoints of its last clean stop, if it has any. They prove neither thing, since the disk
-// may be an old one, so each copy starts as [Restoring] (ready.go) and refuses. Each takes the bulk of its missing
-// rows from one relay (fill.go), and then subscribes to the others (host.go). A session first compares
-// the two copies, then streams what the host lacks, and is then caught up (package feed). Along the way the relay
-// sends Progress messages, which move the copy's frontier, and date it by the origin's marks (package frontier).
+// After a clean stop the host loads its checkpoints, and after a crash it starts empty. Either way it
+// has proved neither thing, since the disk may be an old one. So each copy starts as [Restoring] (ready.go), and refuses.
+//
+// Each copy first subscribes to one of its partition's relays, which sends it the bulk of what it lacks
+// (fill.go), and then to the others (host.go). A session compares the two copies, streams what the
+// host still lacks, and is then caught up (feed.State). Along the way the relay sends Progress messages,
+// which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
 // The copy is restored as soon as either of these holds:
 //
@@ -24,6 +26,9 @@
 //
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
+//
+// The files restart_with_both_relays and restart_with_one_relay, in ../scenarios/testdata, show the two ways message
+// by message. old_disk shows what would go wrong without them.
 //
 // # Hosts and relays
 //

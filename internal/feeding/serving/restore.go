@@ -27,17 +27,17 @@ func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 // A relay has no such way, since it may have served or fed rows that only the origin still has.
 func (c *hostCopy) hasAllThatWasImported(now time.Duration) bool {
 	holders := c.Holders()
-	// The relays that it knows of.
+	// It must have caught up with every relay that it knows of.
 	for _, relay := range holders.All {
 		if !slices.Contains(c.caughtUpWith, relay) {
 			return false
 		}
 	}
-	// Those that have left.
+	// It must have all that was imported by relays that have since left.
 	if c.Partition.Rows.Frontier < holders.Floor {
 		return false
 	}
-	// Those that it has not heard of, because all of its own relays have long been cut off.
+	// And it must be fresh. If all of its own relays have long been cut off, there may be others that it has not heard of.
 	bound := c.Node.Bound()
 	return bound == 0 || now-c.AsOf() <= bound
 }
