@@ -38,7 +38,7 @@ type runCommand struct {
 	NoBound         *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
 	Regions         *int                 `group:"System" placeholder:"4" help:"How many regions there are."`
 	Shards          *int                 `group:"System" placeholder:"2" help:"How many shards each region has."`
-	Partitions      *int                 `group:"System" placeholder:"24" help:"How many partitions the cluster has."`
+	Partitions      *int                 `group:"System" placeholder:"24" help:"How many partitions the cluster has. In a mesh the default is a multiple of relays times regions."`
 	Copies          *int                 `group:"System" placeholder:"3" help:"How many hosts serve each shard in every region, its two relays included."`
 	DedicatedRelays *bool                `group:"System" help:"Have relays that do not serve, and two hosts for each shard. A program that knows no others gets them anyway."`
 	Freshet         string               `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`

@@ -140,12 +140,11 @@ func (c Config) sections() section {
 	for _, link := range setting.Links() {
 		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})
 	}
-	// Every origin node must lead a group. For up to six nodes, these are Freshet's defaults.
-	groups := max(setting.Origins, 6)
+	groups, partitions := setting.Shape()
 	return section{
 		"cluster":    "lab",
 		"groups":     groups,
-		"partitions": cmp.Or(setting.Partitions, 4*groups),
+		"partitions": partitions,
 		"staleness":  staleness,
 		"feeds":      c.feeds(),
 		"tables":     c.Tables,

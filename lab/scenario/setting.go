@@ -47,7 +47,7 @@ type Setting struct {
 	Origins int `json:"origins"`
 	Regions int `json:"regions"`
 	Shards  int `json:"shards"`
-	// Partitions, if set, replaces four for each Raft group.
+	// Partitions, if set, replaces the number that [Setting.Shape] works out.
 	Partitions int `json:"partitions,omitempty"`
 	// DedicatedRelays gives each region a number of Relays that do not serve. Otherwise two of each shard's hosts are its relays.
 	DedicatedRelays bool `json:"dedicated_relays" yaml:"dedicated_relays"`
