@@ -355,6 +355,15 @@ func TestTwoNodesMayBeSickInARow(t *testing.T) {
 	s.expect(healthy, sick, sick)
 }
 
+func TestANodeThatHasTakenOnGroupsMustDeliverTheirShareToo(t *testing.T) {
+	s := newSite(t)
+	s.nodes[0].sample.Disk = time.Second
+	s.run(2 * patience)
+	s.nodes[1].carries = everywhere(0.5) // of four groups' share, which is as many bytes as the third node delivers
+	s.run(4 * patience)
+	s.expect(sick, sick, healthy)
+}
+
 func TestOneRelayCanKeepOnlyOneNodeFromLeading(t *testing.T) {
 	s := newSite(t)
 	s.relays = 1

@@ -97,10 +97,13 @@ func examineFeeding(region string, link Link, others peersOnLink) finding {
 	if others.delivered == 0 {
 		return absent
 	}
-	// A congested link is shared by connection and not by due. So a node that leads more groups
-	// than the others, and delivers as many bytes as they do, is no worse than they are.
 	ownPart, othersPart := link.Delivered/link.Due, others.delivered/others.due
-	ratio := max(ownPart/othersPart, link.Delivered/(others.delivered/float64(others.leaders)))
+	ratio := ownPart / othersPart
+	if congested := others.backlogged && othersPart < fullShare; congested {
+		// TCP shares such a link by connection and not by due. So a node that leads more
+		// groups than the others, and delivers as many bytes as they do, is no worse than they are.
+		ratio = max(ratio, link.Delivered/(others.delivered/float64(others.leaders)))
+	}
 	enough, soundness := fairRatio, others.quality
 	if others.backlogged {
 		enough = max(unfairRatio, fairRatio*math.Pow(min(othersPart, 1), 2))
