@@ -30,6 +30,9 @@ func (j *Judge) mustLast(now time.Duration, evidence Evidence) time.Duration {
 		return 6 * j.patience
 	case j.shaky(now, witness):
 		return 3 * j.patience
+	case evidence.Cause == CutFromRegion && !evidence.Total:
+		// Rows are only slow, as in a burst of writes, which the witness's own rows may show a little later.
+		return 2 * j.patience
 	case evidence.Cause != CutFromRegion:
 		// Siblings that share a trouble may not notice it at the same moment.
 		return j.patience
@@ -62,6 +65,11 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 	}
 	for _, witness := range j.siblings(r) {
 		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.patience {
+			continue
+		}
+		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
+		// But the link's queue then overflows, and that costs the witness packets too.
+		if now-witness.lastLoss < j.firstBackoff() && now-r.lastSound < 3*j.patience {
 			continue
 		}
 		own, other := r.connection.Reading, witness.connection.Reading

@@ -31,6 +31,8 @@ type Evidence struct {
 	Share, WitnessShare float64
 	// Hosts is for CutFromRegion: how many hosts the witness reached, and the relay did not.
 	Hosts int
+	// Total is for that too: nothing gets between the two relays, rather than too little.
+	Total bool
 }
 
 // String describes the evidence to an operator.
@@ -62,6 +64,8 @@ const (
 	// carry filledShare, unless the sibling gets less than starvedShare, which is more unfair than TCP is.
 	filledShare  = 0.75
 	starvedShare = 0.25
+	// A sound link may have a connection send this part of its bytes again.
+	strayLoss = 0.005
 )
 
 // failing reports whether too little gets through a connection between sites.
@@ -89,7 +93,7 @@ func linkIsSound(suspect, witness Reading) bool {
 // nothing needs to move. So what hosts say counts only once a relay complains too: a lying host can do nothing alone.
 func regionEvidence(suspect, witness *Peer) (evidence Evidence, found bool) {
 	against, inReturn := witness.Report.About(suspect.Name), suspect.Report.About(witness.Name)
-	evidence = Evidence{Cause: CutFromRegion, Witness: witness.Name, Hosts: against.Hosts}
+	evidence = Evidence{Cause: CutFromRegion, Witness: witness.Name, Hosts: against.Hosts, Total: against.Unreachable || inReturn.Unreachable}
 	switch {
 	case !against.Own && !inReturn.Own:
 		return evidence, false

@@ -121,6 +121,21 @@ func TestRelaysThatStruggleInTurnDoNotChangePlaces(t *testing.T) {
 	c.expect(0)
 }
 
+func TestAConnectionThatACongestedLinkStarvesForAWhileIsNoSickness(t *testing.T) {
+	c := newCourt(t)
+	c.b.Reading.Retransmitted = 3
+	for range 10 {
+		c.a.Reading = stalled
+		c.run(5 * time.Second)
+		c.a.Reading = full
+		c.run(5 * time.Second)
+	}
+	c.expect(0)
+	c.a.Reading = stalled
+	c.run(10 * time.Second)
+	c.expect(1, "a")
+}
+
 func TestAnIdleSiblingIsProbed(t *testing.T) {
 	c := newCourt(t)
 	c.a.Reading = stalled

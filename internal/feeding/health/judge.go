@@ -70,6 +70,8 @@ type record struct {
 	failing, carrying, accused Symptom
 	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
 	lastAiling, lastSound time.Duration
+	// lastLoss is when its connection last lost more than a stray packet.
+	lastLoss time.Duration
 	// cut is for [Judge.Cuts], and cutFrom names the sibling.
 	cut     Symptom
 	cutFrom string
@@ -121,7 +123,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	first := j.firstBackoff()
 	return &record{
 		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
-		lastSilent: now, lastSound: now, lastAiling: now - first,
+		lastSilent: now, lastSound: now, lastAiling: now - first, lastLoss: now - first,
 
 		failing:  NewSymptom(j.patience),
 		carrying: NewSymptom(window),
@@ -168,6 +170,9 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	}
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {
 		r.lastAiling = now
+	}
+	if connection != nil && connection.Reading.Retransmitted > strayLoss*connection.Reading.Sent {
+		r.lastLoss = now
 	}
 	if !r.failing.Lasts() {
 		r.lastSound = now
