@@ -68,8 +68,8 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 			continue
 		}
 		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
-		// But the link's queue then overflows, and that costs the witness packets too.
-		if now-witness.lastLoss < j.firstBackoff() && now-r.lastSound < 3*j.patience {
+		// But the link's queue then overflows, and that costs the witness packets too. Then only a gross and long failure counts.
+		if now-witness.lastLoss < j.firstBackoff() && !r.starved.Lasts() {
 			continue
 		}
 		own, other := r.connection.Reading, witness.connection.Reading

@@ -76,6 +76,19 @@ func (p *Peer) failing() bool {
 	return p.Reading.Share() < failingShare
 }
 
+// starvation is the severity of [record.starved]. A connection that keeps breaking adds up, and one that is starved now and then does not.
+func starvation(connection *Peer) float64 {
+	switch {
+	case connection == nil || connection.Reading.Silent:
+		return Unclear
+	case connection.Reading.Share() < starvedShare || connection.Reading.Retransmitted > 2*heavyLoss*connection.Reading.Sent:
+		return Present
+	case connection.Reading.New:
+		return Unclear
+	}
+	return -3 * Present
+}
+
 // carrying reports whether a connection between sites is shown to be sound, which takes a full load.
 func (p *Peer) carrying() bool { return p.Reading.Confirmed && p.Reading.Share() >= goodShare }
 

@@ -131,8 +131,11 @@ func TestAConnectionThatACongestedLinkStarvesForAWhileIsNoSickness(t *testing.T)
 		c.run(5 * time.Second)
 	}
 	c.expect(0)
+	c.a.Reading.Sent = 60
+	c.run(target)
+	c.expect(0)
 	c.a.Reading = stalled
-	c.run(10 * time.Second)
+	c.run(13 * time.Second)
 	c.expect(1, "a")
 }
 

@@ -68,6 +68,8 @@ type record struct {
 
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
+	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
+	starved Symptom
 	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
 	lastAiling, lastSound time.Duration
 	// lastLoss is when its connection last lost more than a stray packet.
@@ -126,6 +128,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 		lastSilent: now, lastSound: now, lastAiling: now - first, lastLoss: now - first,
 
 		failing:  NewSymptom(j.patience),
+		starved:  NewSymptom(6 * j.patience),
 		carrying: NewSymptom(window),
 		accused:  NewSymptom(window),
 		cut:      NewSymptom(2 * j.patience),
@@ -168,6 +171,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	default:
 		r.failing.Observe(now, Absent)
 	}
+	r.starved.Observe(now, starvation(connection))
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {
 		r.lastAiling = now
 	}
