@@ -8,13 +8,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
-// holding is the shares that a relay last told its gate of, and their end on its own clock.
-type holding struct {
-	shares  float64
-	senders int
-	until   time.Duration
-}
-
 // witness is the lease of group 0, as package group keeps it: never two holders at once.
 type witness struct {
 	holder *node
@@ -41,8 +34,7 @@ func (w *world) stepLoans() {
 	}
 	for _, n := range w.nodes {
 		if n.Role == replica.Relay && n.running() {
-			n.holding.shares, n.holding.until = n.importer.Loans.Shares(w.clock(n))
-			n.holding.senders = max(n.importer.Senders.Count(), 1)
+			n.holding = n.importer.Loans.Share(w.clock(n), max(n.importer.Senders.Count(), 2))
 		}
 	}
 	if w.membership != nil {
@@ -59,10 +51,10 @@ func (w *world) stepLoans() {
 // spendable returns the part of its region's budget that a relay may spend now.
 func (w *world) spendable(relay string) float64 {
 	n := w.named(relay)
-	if n.replica == nil || w.clock(n) >= n.holding.until {
+	if n.replica == nil || w.clock(n) >= n.holding.Until {
 		return loan.Kept / 2
 	}
-	return (loan.Kept + n.holding.shares) / 2
+	return loan.Kept/2 + n.holding.Fraction
 }
 
 func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -167,10 +168,10 @@ func (w *world) countSenders() {
 // checkLoans is the check of stepLoans for relays that change. It counts those that can reach another region.
 func (w *world) checkLoans() {
 	for _, region := range w.meshRegions() {
-		spent, holdings := 0.0, map[string]holding{}
+		spent, holdings := 0.0, map[string]budget.Share{}
 		for i := range relayMachines {
-			if n := w.relay(region, i); n.replica != nil && n.replica.Reach() > 0 && w.clock(n) < n.holding.until {
-				spent += (n.importer.Loans.Kept() + n.holding.shares) / float64(n.holding.senders)
+			if n := w.relay(region, i); n.replica != nil && n.replica.Reach() > 0 && w.clock(n) < n.holding.Until {
+				spent += n.holding.Kept + n.holding.Fraction
 				holdings[n.Name] = n.holding
 			}
 		}

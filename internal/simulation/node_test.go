@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -45,7 +46,8 @@ type node struct {
 	// takesOnlyRaw has the node subscribe as a release does that knows nothing of forwarded blocks.
 	takesOnlyRaw bool
 	member
-	holding  holding
+	// holding is the share that a relay last told its gate of.
+	holding  budget.Share
 	sickness sickness
 }
 
@@ -59,7 +61,7 @@ func (w *world) start(n *node) {
 	if n.replica != nil {
 		return
 	}
-	n.Incarnation, n.paused, n.member, n.holding = w.random.Uint64(), false, member{}, holding{}
+	n.Incarnation, n.paused, n.member, n.holding = w.random.Uint64(), false, member{}, budget.Share{}
 	n.offset, n.drift = w.between(0, 100*time.Hour), (w.random.Float64()-0.5)/2000
 	n.nextAudit = w.clock(n) + w.auditEvery
 	options := w.options

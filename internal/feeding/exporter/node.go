@@ -52,8 +52,12 @@ func New(options Options) *Node {
 }
 
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
-	lenders, _ := share.Recorded(recorded, n.options.MeshRegions)
-	n.Witness.SetLenders(lenders)
+	for _, region := range n.options.MeshRegions {
+		if membership, known := recorded.Membership(region); known {
+			division, _ := share.Divide(membership, n.options.Shape())
+			n.Witness.SetDivision(region, division)
+		}
+	}
 }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.

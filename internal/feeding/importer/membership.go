@@ -23,5 +23,8 @@ func (n *Node) followCatalog(recorded *catalog.Catalog) {
 		}
 		base.Unlock()
 	}
-	n.Loans.SetLenders(share.Recorded(recorded, n.options.MeshRegions))
+	region := n.options.Self.Site
+	if membership, known := recorded.Membership(region); known && slices.Contains(n.options.MeshRegions, region) {
+		n.Loans.SetDivision(share.Divide(membership, n.options.Shape()))
+	}
 }

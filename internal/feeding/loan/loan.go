@@ -1,6 +1,6 @@
 // Package loan lets a relay spend the budget of a sibling that cannot.
 //
-// Each of a region's relays owns an equal share of the links out of it, and has
+// Each of a region's relays owns a share of the links out of it, and has
 // one possible borrower: the relay that takes over its partitions. Two relays alone cannot tell a
 // dead sibling from one that is cut off and still sending, so the origin node that
 // leads group 0 is a witness. It and the borrower are the share's two voters:
@@ -57,13 +57,6 @@ func (v *Vote) ForOwner(asked time.Duration) bool {
 // ForBorrower is the same for the borrower, which comes second.
 func (v *Vote) ForBorrower(asked time.Duration) bool {
 	return asked >= v.wanted+bond && v.back(borrower, asked)
-}
-
-// ChangeBorrower says that the share has another borrower from now on. That one must wait until the backing of the last has lapsed.
-func (v *Vote) ChangeBorrower() {
-	if v.backed == borrower {
-		v.backed = unknown
-	}
 }
 
 func (v *Vote) back(asker party, asked time.Duration) bool {

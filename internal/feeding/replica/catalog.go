@@ -56,8 +56,7 @@ func (n *Node) Learn(news *catalog.Catalog) {
 		return
 	}
 	if membership, recorded := merged.Membership(n.options.Self.Site); recorded {
-		shape := partition.Shape{Partitions: n.options.Partitions, Groups: max(n.options.Groups, 1)}
-		n.catalog.holders.Store(new(membership.Holders(shape)))
+		n.catalog.holders.Store(new(membership.Holders(n.options.Shape())))
 	}
 	n.catalog.current.Store(merged)
 	if n.hooks.CatalogChanged != nil {

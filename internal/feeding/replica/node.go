@@ -34,6 +34,11 @@ type Options struct {
 	Log *slog.Logger
 }
 
+// Shape returns what decides where a row lives.
+func (o Options) Shape() partition.Shape {
+	return partition.Shape{Partitions: o.Partitions, Groups: max(o.Groups, 1)}
+}
+
 // Node is one process's copies and peers.
 type Node struct {
 	options   Options

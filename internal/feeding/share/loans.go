@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -29,6 +30,9 @@ func (v *voter) voteUntil(now, until time.Duration) {
 	v.until = until
 }
 
+// resign ends the voting. If the node votes again, it first waits out all that it has promised, as a new voter does.
+func (v *voter) resign() { v.until = 0 }
+
 func (v *voter) voteOn(owner string) *loan.Vote {
 	if v.votes[owner] == nil {
 		v.votes[owner] = loan.NewVote(v.since)
@@ -45,13 +49,17 @@ func (v *voter) mayAnswer(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) 
 
 // Witness is an origin node's part in the loans. It is safe for concurrent use.
 type Witness struct {
-	mu      sync.Mutex
-	lenders Lenders
-	voter   voter
+	mu sync.Mutex
+	// divisions is by region. For one that is not there yet, first stands in.
+	divisions map[string]Division
+	first     Division
+	voter     voter
 }
 
-// NewWitness returns a witness that does not vote yet.
-func NewWitness(lenders Lenders) *Witness { return &Witness{lenders: lenders} }
+// NewWitness returns a witness that does not vote yet. It goes by lenders until it is given a region's division.
+func NewWitness(lenders Lenders) *Witness {
+	return &Witness{divisions: map[string]Division{}, first: Division{Lenders: lenders}}
+}
 
 // Hooks joins the witness to a node's connections.
 func (w *Witness) Hooks() replica.PeerHooks { return replica.PeerHooks{WriteHeader: w.writeHeader} }
@@ -63,32 +71,31 @@ func (w *Witness) VoteUntil(now, until time.Duration) {
 	w.voter.voteUntil(now, until)
 }
 
-// SetLenders follows a change of relays.
-func (w *Witness) SetLenders(lenders Lenders) {
+// SetDivision follows the catalog.
+func (w *Witness) SetDivision(region string, division Division) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for owner, vote := range w.voter.votes {
-		if borrowerOf(w.lenders, owner) != borrowerOf(lenders, owner) {
-			vote.ChangeBorrower()
-		}
+	if division.List != w.divisions[region].List {
+		w.voter.resign()
 	}
-	w.lenders = lenders
+	w.divisions[region] = division
 }
 
 func (w *Witness) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lender, lends := w.lenders[peer.Remote.Name]
+	division, recorded := w.divisions[peer.Remote.Site]
+	if !recorded {
+		division = w.first
+	}
+	lender, lends := division.Lenders[peer.Remote.Name]
 	if !lends || !w.voter.mayAnswer(peer, turn, frame) {
 		return
 	}
 	own := w.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived)
 	borrowed := lender != "" && w.voter.voteOn(lender).ForBorrower(turn.PingArrived)
 	if own || borrowed {
-		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Borrowed: borrowed}
-	}
-	if borrowed {
-		frame.Backing.Lender = lender
+		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Borrowed: borrowed, List: division.List}
 	}
 }
 
@@ -98,101 +105,109 @@ type Loans struct {
 	self string
 
 	mu sync.Mutex
-	// coming is what lenders will be once the change of relays that is under way is over.
-	lenders, coming Lenders
+	// coming is the division once the change of relays that is under way is over.
+	present, coming Division
 	voter           voter
 	// The relay is backed until these times for its own share, and for the one that it may borrow.
 	ownUntil, borrowedUntil time.Duration
+	// informants are the connected nodes of other sites that keep the relay's catalog up to date.
+	informants map[*replica.Peer]bool
 }
 
-// NewLoans returns the loans of the named relay. lenders is as for NewWitness.
+// NewLoans returns the loans of the named relay. It goes by lenders until it is given a division.
 func NewLoans(self string, lenders Lenders) *Loans {
-	return &Loans{self: self, lenders: lenders, coming: lenders}
+	first := Division{Lenders: lenders}
+	return &Loans{self: self, present: first, coming: first, informants: map[*replica.Peer]bool{}}
 }
 
-// SetLenders follows a change of relays; see [Recorded].
-func (l *Loans) SetLenders(present, coming Lenders) {
+// SetDivision follows the catalog; see [Divide].
+func (l *Loans) SetDivision(present, coming Division) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if present[l.self] != l.lenders[l.self] {
-		l.borrowedUntil = 0
-		l.voter.until = 0 // it becomes a voter on another share, and must wait out what the last one promised
+	if present.List != l.present.List || present.Lenders[l.self] != l.present.Lenders[l.self] {
+		l.ownUntil, l.borrowedUntil = 0, 0
+		l.voter.resign()
 	}
-	l.lenders, l.coming = present, coming
+	l.present, l.coming = present, coming
 }
 
-// staysBorrower reports whether one relay may borrow another's share, and still will after the present change.
-//
-// Only such a relay backs the owner. Otherwise the two could miss the end of the change
-// together, and the owner would go on spending while the witness lent its share to the new borrower.
-func (l *Loans) staysBorrower(borrower, owner string) bool {
-	return l.lenders[borrower] == owner && l.coming[borrower] == owner
+// mayBack reports whether a borrower's word is enough for the owner of a share. It is
+// not if the change that is under way will give that share another size or another borrower.
+// The two could miss the end of the change together, and go on spending what the witness has divided anew.
+func (l *Loans) mayBack(borrower, owner string) bool {
+	unchanged := l.coming.Lenders[borrower] == owner && l.coming.Parts[owner] == l.present.Parts[owner]
+	return l.present.Lenders[borrower] == owner && unchanged
 }
 
 // Hooks joins the loans to a node's connections.
 func (l *Loans) Hooks() replica.PeerHooks {
-	return replica.PeerHooks{WriteHeader: l.writeHeader, ReadHeader: l.readHeader}
+	return replica.PeerHooks{WriteHeader: l.writeHeader, ReadHeader: l.readHeader, Disconnected: l.disconnected}
 }
 
-// Kept returns the part of its share that the relay may spend without backing. One that may not import keeps
-// none: it needs no more than any node's floor, and relays that cannot hear it may have stopped counting it.
-func (l *Loans) Kept() float64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if _, imports := l.lenders[l.self]; !imports {
-		return 0
-	}
-	return loan.Kept
-}
-
-// Shares returns how many relays' shares of its region's budgets this relay may
-// spend, beyond what it keeps, and until when. One that is about to lapse is left
-// out, so as not to cut the other short.
-func (l *Loans) Shares(now time.Duration) (shares float64, until time.Duration) {
+// Share returns what the relay may spend of its region's budgets, if the region has so many senders.
+// A lease that is about to lapse is left out, so as not to cut the other short.
+func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.voter.voteUntil(now, math.MaxInt64)
+	share := budget.Share{Senders: senders, Until: now + loan.Term}
+	lender, imports := l.present.Lenders[l.self]
+	// A relay that has been removed, or may have been without knowing it, is perhaps no longer counted
+	// by the others. It imports nothing, so it can do with the floor that every sender has.
+	if imports && len(l.informants) > 0 {
+		share.Kept = loan.Kept / float64(senders)
+	}
 	soon := now + loan.Term/10
-	until = now + loan.Term
 	if l.ownUntil > soon {
-		shares += 1 - loan.Kept
-		until = min(until, l.ownUntil)
+		share.Fraction += (1 - loan.Kept) * l.present.part(l.self, senders)
+		share.Until = min(share.Until, l.ownUntil)
 	}
-	if l.borrowedUntil > soon && l.voter.voteOn(l.lenders[l.self]).ForBorrower(now) {
-		shares += 1 - loan.Kept
-		until = min(until, l.borrowedUntil)
+	if l.borrowedUntil > soon && l.voter.voteOn(lender).ForBorrower(now) {
+		share.Fraction += (1 - loan.Kept) * l.present.part(lender, senders)
+		share.Until = min(share.Until, l.borrowedUntil)
 	}
-	return shares, until
+	return share
 }
 
 // writeHeader backs the relay whose share this one may borrow, unless it has borrowed it.
 func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, lends := l.lenders[peer.Remote.Name]
-	if !lends || l.lenders[l.self] != peer.Remote.Name || !l.voter.mayAnswer(peer, turn, frame) {
+	owner := peer.Remote.Name
+	if l.present.Lenders[l.self] != owner || !l.voter.mayAnswer(peer, turn, frame) {
 		return
 	}
-	if l.voter.voteOn(peer.Remote.Name).ForOwner(turn.PingArrived) && l.staysBorrower(l.self, peer.Remote.Name) {
-		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: true}
+	if l.voter.voteOn(owner).ForOwner(turn.PingArrived) && l.mayBack(l.self, owner) {
+		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: true, List: l.present.List}
 	}
 }
 
 func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
-	backing := frame.Backing
-	if backing.GetPing() == 0 {
+	if peer.Remote.Role == replica.Host { // it may go by any name
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if !peer.Local() && !peer.Closed() && (peer.Remote.Role == replica.Origin || frame.Catalog != nil) {
+		l.informants[peer] = true
+	}
+	backing := frame.Backing
+	if backing.GetPing() == 0 || backing.List != l.present.List {
+		return
+	}
 	fromWitness := peer.Remote.Role == replica.Origin
-	fromBorrower := peer.Remote.Role == replica.Relay && l.staysBorrower(peer.Remote.Name, l.self) // a host may go by any name
+	fromBorrower := l.mayBack(peer.Remote.Name, l.self)
 	until := peer.SentAt(backing.Ping) + loan.Term
 	if backing.Own && (fromWitness || fromBorrower) {
 		l.ownUntil = max(l.ownUntil, until)
 	}
-	sameLender := backing.Lender == l.lenders[l.self] || backing.Lender == "" // an earlier release names none
-	if backing.Borrowed && fromWitness && sameLender {
+	if backing.Borrowed && fromWitness {
 		l.borrowedUntil = max(l.borrowedUntil, until)
 	}
+}
+
+func (l *Loans) disconnected(peer *replica.Peer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.informants, peer)
 }

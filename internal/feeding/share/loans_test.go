@@ -21,7 +21,7 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 				Options: replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
 				Lenders: map[string]string{"relay": "sibling", "sibling": "relay"},
 			})
-			relay.Loans.Shares(0) // from now on it is a voter
+			relay.Loans.Share(0, 2) // from now on it is a voter
 			peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: role}, func() {})
 			now := 2 * loan.Term
 			frame, _ := proto.Marshal(&wire.Frame{
@@ -30,8 +30,8 @@ func TestOnlyTheSiblingRelayTakesPartInALoan(t *testing.T) {
 			if err := peer.Receive(now, frame); err != nil {
 				t.Fatal(err)
 			}
-			if shares, _ := relay.Loans.Shares(now); shares > 0 != trusted {
-				t.Errorf("on its word the relay may spend %v shares", shares)
+			if shares := relay.Loans.Share(now, 2).Fraction; shares > 0 != trusted {
+				t.Errorf("on its word the relay may spend %v of the budget", shares)
 			}
 			var reply wire.Frame
 			if err := proto.Unmarshal(peer.Next(now, nil, math.Inf(1)), &reply); err != nil || reply.Backing.GetOwn() != trusted {
@@ -46,7 +46,7 @@ func TestARelayGetsNoShareBackUntilItImports(t *testing.T) {
 		Options: replica.Options{Self: replica.Identity{Name: "relay", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
 		Lenders: map[string]string{"relay": "sibling", "sibling": "relay"},
 	})
-	relay.Loans.Shares(0)
+	relay.Loans.Share(0, 2)
 	peer := relay.Connect(0, replica.Identity{Name: "sibling", Site: "east", Role: replica.Relay}, func() {})
 	for i, offer := range []*wire.Offer{{Hears: []byte{1}}, {Hears: []byte{1}, Hops: []byte{1}}} {
 		now := time.Duration(2+i) * loan.Term

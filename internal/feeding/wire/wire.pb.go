@@ -371,8 +371,8 @@ type Backing struct {
 	Ping     uint64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	Own      bool   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
 	Borrowed bool   `protobuf:"varint,3,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
-	// Whose share is borrowed. While relays change, the witness and the borrower may differ on that.
-	Lender        string `protobuf:"bytes,75,opt,name=lender,proto3" json:"lender,omitempty"`
+	// Which list of relays the voter goes by; see share.Division.
+	List          uint64 `protobuf:"fixed64,76,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,11 +428,11 @@ func (x *Backing) GetBorrowed() bool {
 	return false
 }
 
-func (x *Backing) GetLender() string {
+func (x *Backing) GetList() uint64 {
 	if x != nil {
-		return x.Lender
+		return x.List
 	}
-	return ""
+	return 0
 }
 
 // Offer says what a node can do with each partition.
@@ -2915,12 +2915,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x1d\n" +
 	"\n" +
 	"most_hosts\x18\x05 \x01(\bR\tmostHosts\x12\x19\n" +
-	"\bno_hosts\x18\x06 \x01(\bR\anoHosts\"c\n" +
+	"\bno_hosts\x18\x06 \x01(\bR\anoHosts\"_\n" +
 	"\aBacking\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +
-	"\bborrowed\x18\x03 \x01(\bR\bborrowed\x12\x16\n" +
-	"\x06lender\x18K \x01(\tR\x06lender\"z\n" +
+	"\bborrowed\x18\x03 \x01(\bR\bborrowed\x12\x12\n" +
+	"\x04list\x18L \x01(\x06R\x04list\"z\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +

@@ -38,6 +38,9 @@ func (l List) Names() []string {
 	return names
 }
 
+// Dedicated reports whether none of the relays has a shard.
+func (l List) Dedicated() bool { return !slices.ContainsFunc(l, Relay.HasShard) }
+
 // Index returns where the named relay is in the list, or -1.
 func (l List) Index(name string) int {
 	return slices.IndexFunc(l, func(relay Relay) bool { return relay.Name == name })

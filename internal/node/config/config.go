@@ -151,13 +151,24 @@ func (c *Config) Topology() route.Topology {
 				inbound[link.From] = float64(link.Budget)
 			}
 		}
-		var preferred []int
-		for _, holders := range region.Relays.Holders(c.Shape()) {
-			preferred = append(preferred, region.Relays.Index(holders[0].Name))
-		}
-		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: len(region.Relays), Preferred: preferred, Inbound: inbound})
+		relays, preferred := c.preferredRelays(region)
+		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: relays, Preferred: preferred, Inbound: inbound})
 	}
 	return topology
+}
+
+// preferredRelays numbers the relays of a region that are preferred for some partition, since only those
+// have a share of its links. It returns how many they are, and which of them each partition has.
+func (c *Config) preferredRelays(region Region) (count int, byPartition []int) {
+	numbers := map[string]int{}
+	for _, holders := range region.Relays.Holders(c.Shape()) {
+		name := holders[0].Name
+		if _, numbered := numbers[name]; !numbered {
+			numbers[name] = len(numbers)
+		}
+		byPartition = append(byPartition, numbers[name])
+	}
+	return len(numbers), byPartition
 }
 
 // Weights returns how much each table's staleness counts.

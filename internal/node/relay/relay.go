@@ -170,11 +170,9 @@ func (r *relay) holdShare(ctx context.Context) {
 	lends := slices.Contains(r.watcher.Current().MeshRegions(), r.region)
 	for range clock.Ticks(ctx, loan.Term/40) {
 		senders := r.importer.Senders.Count()
-		each := 1 / float64(senders)
-		share := link.Share{Senders: senders, Kept: each}
+		share := link.Share{Senders: senders, Kept: 1 / float64(senders)}
 		if lends {
-			shares, until := r.importer.Loans.Shares(clock.Now())
-			share.Kept, share.Fraction, share.Until = each*r.importer.Loans.Kept(), each*shares, until
+			share = r.importer.Loans.Share(clock.Now(), senders)
 		}
 		r.node.Exchange.SetShare(share)
 	}
