@@ -107,7 +107,8 @@ func TestBackingCountsOnlyIfBothEndsAgreeOnTheRelays(t *testing.T) {
 	} {
 		relay := importer.New(importer.Options{Options: replica.Options{Self: relayOfEast("a"), Partitions: 1, Target: time.Minute}})
 		relay.Loans.SetDivision(divide(placement.Joining, pair, test.coming))
-		peer, now := relay.Connect(0, test.from, func() {}), 2*loan.Term
+		peer, origin, now := relay.Connect(0, test.from, func() {}), relay.Connect(0, witness, func() {}), 2*loan.Term
+		receive(t, origin, now, &wire.Frame{Echo: origin.PingAt(now)})
 		receive(t, peer, now, &wire.Frame{Backing: &wire.Backing{Ping: peer.PingAt(now), Own: true, List: test.list}})
 		if got := relay.Loans.Share(now, 6).Fraction; got > 0 != test.counts {
 			t.Errorf("when %s, the relay may spend %v of the budget", name, got)
@@ -136,4 +137,18 @@ func TestARelayKeepsAPartOnlyWhileItWouldHearOfItsRemoval(t *testing.T) {
 	connect()
 	relay.Loans.SetDivision(divide(placement.Leaving, replaced, pair))
 	expect("once it has been replaced", false)
+}
+
+func TestASiblingsBackingLapsesOnceNoOtherSiteAnswers(t *testing.T) {
+	relay := importer.New(importer.Options{Options: replica.Options{Self: relayOfEast("a"), Partitions: 1, Target: time.Minute}})
+	relay.Loans.SetDivision(divide(placement.Settled, pair, nil))
+	sibling, origin := relay.Connect(0, relayOfEast("b"), func() {}), relay.Connect(0, witness, func() {})
+	const answered = 2 * loan.Term
+	receive(t, origin, answered, &wire.Frame{Echo: origin.PingAt(answered)})
+	for _, now := range []time.Duration{answered + loan.Term/2, answered + loan.Term} {
+		receive(t, sibling, now, &wire.Frame{Backing: &wire.Backing{Ping: sibling.PingAt(now), Own: true}})
+		if got := relay.Loans.Share(now, 2).Fraction; got > 0 != (now < answered+loan.Term) {
+			t.Errorf("%v after the last answer, the relay may spend %v of the budget", now-answered, got)
+		}
+	}
 }

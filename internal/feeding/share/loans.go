@@ -112,6 +112,8 @@ type Loans struct {
 	ownUntil, borrowedUntil time.Duration
 	// informants are the connected nodes of other sites that keep the relay's catalog up to date.
 	informants map[*replica.Peer]bool
+	// informedAt is when the relay sent the last ping that one of them has answered.
+	informedAt time.Duration
 }
 
 // NewLoans returns the loans of the named relay. It goes by lenders until it is given a division.
@@ -191,14 +193,20 @@ func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Fram
 	if !peer.Local() && !peer.Closed() && (peer.Remote.Role == replica.Origin || frame.Catalog != nil) {
 		l.informants[peer] = true
 	}
+	if l.informants[peer] && frame.Echo != 0 {
+		l.informedAt = max(l.informedAt, peer.SentAt(frame.Echo))
+	}
 	backing := frame.Backing
 	if backing.GetPing() == 0 || backing.List != l.present.List {
 		return
 	}
-	fromWitness := peer.Remote.Role == replica.Origin
-	fromBorrower := l.mayBack(peer.Remote.Name, l.self)
 	until := peer.SentAt(backing.Ping) + loan.Term
-	if backing.Own && (fromWitness || fromBorrower) {
+	fromWitness := peer.Remote.Role == replica.Origin
+	if !fromWitness && l.present.Parts != nil {
+		// Two relays that are cut off together could back each other under a list that was replaced long ago.
+		until = min(until, l.informedAt+loan.Term)
+	}
+	if backing.Own && (fromWitness || l.mayBack(peer.Remote.Name, l.self)) {
 		l.ownUntil = max(l.ownUntil, until)
 	}
 	if backing.Borrowed && fromWitness {
