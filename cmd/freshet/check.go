@@ -26,5 +26,8 @@ func (c *checkCommand) Run() error {
 		}
 	}
 	fmt.Printf("%s is valid: cluster %s\n", c.File, next.Fingerprint())
+	for _, advice := range next.Advice() {
+		fmt.Println("Note:", advice)
+	}
 	return nil
 }

@@ -15,6 +15,8 @@ const (
 	// A sender's floor is floorPart of the budget, and at least floorRate bytes a second.
 	floorPart = 0.005
 	floorRate = 4096
+	// allFloorsPart caps the first of those where senders are many, since the floor of one that stands by goes unused.
+	allFloorsPart = 0.04
 )
 
 // Share is one node's part of every budget out of its site. At any moment the
@@ -38,6 +40,6 @@ func (s Share) of(budget float64) float64 {
 	}
 	senders := float64(s.Senders)
 	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
-	floor := min(max(usable*floorPart, floorRate), usable/senders/4)
+	floor := min(max(usable*min(floorPart, allFloorsPart/senders), floorRate), usable/senders/4)
 	return floor + min(max(s.Kept+s.Fraction, 0), 1)*(usable-senders*floor)
 }

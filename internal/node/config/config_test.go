@@ -182,3 +182,13 @@ func TestTheDefaultBoundIsFifteenMinutes(t *testing.T) {
 		t.Errorf("the bound is %v", c.Staleness.Bound)
 	}
 }
+
+func TestAMeshIsAdvisedToHavePartitionsThatDivideEvenly(t *testing.T) {
+	if advice := mustParse(t, example(t)).Advice(); advice != nil {
+		t.Errorf("the example gets the advice %q", advice)
+	}
+	advice := mustParse(t, example(t, "cluster: ranking", "cluster: ranking\npartitions: 6")).Advice()
+	if len(advice) != 2 || !strings.Contains(advice[0], "a multiple of 4") {
+		t.Errorf("with 6 partitions, the advice is %q", advice)
+	}
+}
