@@ -45,3 +45,14 @@ A killed relay is now a host that is not ready. Listing it under `concerned` wou
 The lab instead excuses only an outage that begins while a fault is on that relay.
 
 Plain hosts now save only when they stop. `flip-bits`, `truncate` and `old-disk` would have found no rows on them, and passed. Such hosts are now stopped and started once before the run.
+
+**The mesh needed other partitions.** `lost-relay` refused before its fault had begun. A region now has four relays, each with a quarter of every link, and
+24 partitions over four relays and four regions are one and a half each. At minute 15 of a mesh with no fault, on a quarter of the budget (128 MB at speed 8, one run each):
+
+| relays | partitions | mean staleness | worst row |
+|---|---|---|---|
+| two, dedicated | 24 | 46 s | 590 s |
+| four that serve | 24 | 89 s | 751 s, and rising |
+| four that serve | 48 | 51 s | 599 s |
+
+The lab now gives a mesh a number that divides evenly, and `--partitions 24` shows the bad case. This is a limit of Freshet, and an operator must choose likewise.
