@@ -18,7 +18,7 @@ So the remedy was at hand, and promise 3 needed no new rule. The questions were 
 
 Findings fill a leaky bucket in proportion to the shortfall. So a total stall is acted on soonest, and a noisy second counts for little.
 
-I guessed wrong four times, and the lab showed each:
+I guessed wrong five times, and the lab showed each:
 
 - **Acknowledged bytes are not progress.** With the relays' large packets lost, the node sent its full share for 18 real seconds, on connections that
   broke every four. No ping came back, so nothing was proved fresh, and the worst row reached 809 s. Bytes now count only while the far end is heard. The backstop was added for whatever is next.
@@ -26,6 +26,8 @@ I guessed wrong four times, and the lab showed each:
   Now a finding is weighted by the square of how well the others do.
 - **A very slow card is nearly a cut.** Raft removed the node at once, but it heard no answers, so it had nothing to compare itself with, and status named it for only 54% of the time.
   Reports now ride on questions and not on answers, so they reach a node that cannot send.
+- **A busy disk is not a slow one.** During a first load, one node's writes waited 349 ms against another's 28, on the same disk, and it was found sick.
+  Waits are now compared with the others' mean, and a short one must last longer.
 - **A trial can pass with no work done.** A node with 500 ms of delay was never up to date enough to be handed its group, and called itself well. The trial's clock now runs only while it leads.
 
 ## Who decides

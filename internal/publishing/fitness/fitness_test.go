@@ -200,7 +200,7 @@ func TestASicknessThatStillShowsWithoutWorkMovesLeadersOnce(t *testing.T) {
 		"large packets":      {func(n *node) { n.carries, n.losesProbes = everywhere(0), true }, "delivered 0%"},
 		"one region":         {func(n *node) { n.carries, n.losesProbes = onlyTo("europe", 0), true }, "waiting for europe"},
 		"heavy loss":         {func(n *node) { n.carries, n.losesProbes = everywhere(0.3), true }, "rows waiting"},
-		"slow disk":          {func(n *node) { n.sample.Disk = 400 * time.Millisecond }, "its disk"},
+		"slow disk":          {func(n *node) { n.sample.Disk = 600 * time.Millisecond }, "its disk"},
 		"not heard":          {func(n *node) { n.sample.InTouch = false }, "do not get through"},
 		"cut from a trainer": {func(n *node) { n.sample.Publishers-- }, "a trainer"},
 		"behind":             {func(n *node) { n.sample.Follow = 5 * time.Second }, "behind"},
@@ -292,6 +292,15 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 			s.expectVerdicts(0, 0, 0)
 		})
 	}
+}
+
+func TestADiskThatIsBusyForAWhileIsNotSick(t *testing.T) {
+	s := newSite(t)
+	s.nodes[0].sample.Disk = 350 * time.Millisecond
+	s.run(3 * patience)
+	s.expectVerdicts(0, 0, 0)
+	s.run(3 * patience)
+	s.expectVerdicts(1, 0, 0)
 }
 
 func TestANodeThatIsCatchingUpIsNotSick(t *testing.T) {

@@ -24,17 +24,19 @@ type wait struct {
 	of   func(Vitals) time.Duration
 	// harmless is the longest that is never a symptom, however quick the other nodes are.
 	harmless time.Duration
+	// grave is as bad as a total stall. A shorter wait must last longer, since a burst of publishes can cause it.
+	grave time.Duration
 	// evidence takes the node's wait and the others'.
 	evidence string
 }
 
 var waits = []wait{
-	{"disk", func(v Vitals) time.Duration { return v.Disk }, 200 * time.Millisecond,
-		"writes to its disk waited %v, against %v on another origin node"},
-	{"commit", commitWait, harmlessCommit,
-		"publishes to its groups waited %v, against %v on another origin node"},
-	{"follow", func(v Vitals) time.Duration { return v.Follow }, 2 * time.Second,
-		"it was %v behind its groups' leaders and not gaining, against %v for another origin node"},
+	{"disk", func(v Vitals) time.Duration { return v.Disk }, 200 * time.Millisecond, 1500 * time.Millisecond,
+		"writes to its disk waited %v, against %v on the other origin nodes"},
+	{"commit", commitWait, harmlessCommit, 2 * time.Second,
+		"publishes to its groups waited %v, against %v on the other origin nodes"},
+	{"follow", func(v Vitals) time.Duration { return v.Follow }, 2 * time.Second, 5 * time.Second,
+		"it was %v behind its groups' leaders and not gaining, against %v for the other origin nodes"},
 }
 
 const harmlessCommit = time.Second
@@ -48,23 +50,31 @@ func commitWait(v Vitals) time.Duration {
 }
 
 const (
-	// muchLonger is how many times another node's wait a node's own must be.
+	// muchLonger is how many times the others' wait a node's own must be.
 	muchLonger = 5
 	// unseenWait is how much of a wait the samples can miss.
 	unseenWait = 25 * time.Millisecond
 )
 
-// examine compares a node's wait with that of the quickest other node. A sick one does
+// examine compares a node's wait with the mean of the others'. A sick node does
 // not count, since its waits may be short only because it has no work.
 func (w wait) examine(own Vitals, peers []*Report) finding {
-	ownWait := w.of(own)
+	var sum, count time.Duration
 	for _, peer := range peers {
-		theirs := w.of(peer.Vitals)
-		if peer.State != Sick && ownWait > w.harmless && ownWait > muchLonger*(theirs+unseenWait) {
-			return finding{health.Present, fmt.Sprintf(w.evidence, ownWait.Round(time.Millisecond), theirs.Round(time.Millisecond))}
+		if peer.State != Sick {
+			sum += w.of(peer.Vitals)
+			count++
 		}
 	}
-	return absent
+	if count == 0 {
+		return absent
+	}
+	ownWait, theirs := w.of(own), sum/count
+	if ownWait <= max(w.harmless, muchLonger*(theirs+unseenWait)) {
+		return absent
+	}
+	severity := min(float64(ownWait)/float64(w.grave), health.Present)
+	return finding{severity, fmt.Sprintf(w.evidence, ownWait.Round(time.Millisecond), theirs.Round(time.Millisecond))}
 }
 
 // examineRunning compares the time for which the node was not paused with the others' mean.
