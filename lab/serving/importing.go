@@ -20,8 +20,6 @@ const (
 	codedRowBytes = 130
 	// A link with the first budget carries next to nothing, and the second binds nothing. Both are in bits a second.
 	closedLink, openLink = 2e6, 100e9
-	// settling is how long a node gets to notice new cores, and the cluster a new budget.
-	settling = 2 * time.Second
 )
 
 // importing is a whole shard, in which a relay and a plain host take turns on the same cores.
@@ -81,37 +79,32 @@ func (m *importing) confineAll(client, host, others coreSet) error {
 }
 
 func (m *importing) compareAll(ctx context.Context) error {
-	if err := m.compare(ctx, "quiet", false, m.quiet); err != nil {
+	if err := m.compare(ctx, "quiet", m.awaitLevel, m.quiet); err != nil {
 		return err
 	}
-	if err := m.compare(ctx, "a link with room", false, m.applying); err != nil {
+	if err := m.compare(ctx, "a link with room", m.awaitLevel, m.applying); err != nil {
 		return err
 	}
-	if err := m.compare(ctx, "a full link", true, m.quiet); err != nil {
+	if err := m.compare(ctx, "a full link", m.buildBacklog, m.quiet); err != nil {
 		return err
 	}
 	m.otherRelay.Kill()
-	err := m.compare(ctx, "a full link, one relay down", true, m.quiet)
+	err := m.compare(ctx, "a full link, one relay down", m.buildBacklog, m.quiet)
 	return errors.Join(err, m.setBudget(openLink), m.cores.others.run(m.otherRelay.Start))
 }
 
 // compare times lookups on the plain host and on the relay in turn, each beside the same work.
-func (m *importing) compare(ctx context.Context, name string, backlog bool, work chore) error {
+func (m *importing) compare(ctx context.Context, name string, prepare func(context.Context) error, work chore) error {
 	var plain, relay latencies
 	m.say("%s:", name)
 	busyBefore, stolenBefore := machineTime()
 	for range m.Rounds {
-		if backlog {
-			if err := m.buildBacklog(ctx); err != nil {
-				return err
-			}
-		}
-		seen, err := m.takeTurn(ctx, m.node, m.host, work)
+		seen, err := m.takeTurn(ctx, m.node, m.host, prepare, work)
 		if err != nil {
 			return err
 		}
 		plain = append(plain, seen...)
-		seen, err = m.takeTurn(ctx, m.relay, m.relayClient, work)
+		seen, err = m.takeTurn(ctx, m.relay, m.relayClient, prepare, work)
 		if err != nil {
 			return err
 		}
@@ -138,11 +131,14 @@ func machineTime() (busy, stolen float64) {
 }
 
 // takeTurn gives a node the cores under test, and times its lookups.
-func (m *importing) takeTurn(ctx context.Context, node *cluster.Node, reader traffic.Reader, work chore) (latencies, error) {
+func (m *importing) takeTurn(ctx context.Context, node *cluster.Node, reader traffic.Reader, prepare func(context.Context) error, work chore) (latencies, error) {
+	if err := prepare(ctx); err != nil {
+		return nil, err
+	}
 	if err := m.cores.server.confineProcess(node.ID()); err != nil {
 		return nil, err
 	}
-	if _, err := m.timeLookups(ctx, reader, func() error { time.Sleep(min(settling, m.Length)); return nil }); err != nil {
+	if _, err := m.timeLookups(ctx, reader, func() error { time.Sleep(m.settling()); return nil }); err != nil {
 		return nil, fmt.Errorf("%s: %w", node.Name, err)
 	}
 	meanwhile, err := work(ctx)
@@ -181,21 +177,22 @@ func (m *importing) rowsLacked(ctx context.Context, reader traffic.Reader) (int,
 	return behind * m.model.rows() / len(ids), err
 }
 
-// buildBacklog changes every row while the link is closed, and then lets --writes rows a second through.
-// Blocks are then as large as in production, where the link is always full.
+// buildBacklog changes more rows than a turn can carry while the link is closed, and then lets --writes
+// rows a second through. Blocks are then as large as in production, where the link is always full.
 func (m *importing) buildBacklog(ctx context.Context) error {
 	if err := m.setBudget(closedLink); err != nil {
 		return err
 	}
-	if err := m.write(ctx, m.model.rows()); err != nil {
+	time.Sleep(m.settling())
+	rows := 1.5 * float64(m.Writes) * (m.settling() + m.Length).Seconds()
+	if err := m.write(ctx, min(int(rows), m.model.rows())); err != nil {
 		return err
 	}
-	if err := m.setBudget(max(closedLink, float64(8*codedRowBytes*m.Writes))); err != nil {
-		return err
-	}
-	time.Sleep(min(settling, m.Length))
-	return nil
+	return m.setBudget(max(closedLink, float64(8*codedRowBytes*m.Writes)))
 }
+
+// settling is how long a node gets to notice new cores, and the cluster a new budget.
+func (m *importing) settling() time.Duration { return min(2*time.Second, m.Length) }
 
 func (m *importing) setBudget(bitsPerSecond float64) error {
 	return m.cluster.SetBudgets(scenario.Budgets{network.Link{From: scenario.TrainingSite, To: m.node.Site}: bitsPerSecond})
