@@ -29,7 +29,7 @@ each run sorted gives key order for nothing.
 
 One flat table would have been simpler, and we did not build it. A checkpoint arrives in key order, so each stage of a load would crowd
 one corner of a table sized for the keys so far; and growing it would stall lookups for a time in proportion to the partition.
-So the leading bits pick a segment of at most 2,048 keys, which grows and splits alone. A million rows fill in 0.16 µs each
+So the leading bits pick a segment of at most 2,048 keys ([now 8,192](a-hosts-memory.md#the-heap-around-the-index)), which grows and splits alone. A million rows fill in 0.16 µs each
 in key order, and 0.34 µs in random order (`BenchmarkFill`).
 
 | segments | index bytes a row, from 10,000 to 2 million rows |

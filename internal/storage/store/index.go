@@ -11,8 +11,9 @@ import (
 
 const (
 	// splitAt is how many keys a segment holds before it splits. It bounds
-	// the longest pause of an insert, whatever the size of the table.
-	splitAt = 2048
+	// the longest pause of an insert, whatever the size of the table. It also keeps a large
+	// table's segments above 32 KiB, where Go gives each its own pages and no span is left half empty.
+	splitAt = 8192
 	// maxDepth bounds the directory, which a cluster of chosen keys would
 	// otherwise double without end. At this depth segments just grow.
 	maxDepth = 19

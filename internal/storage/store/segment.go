@@ -21,10 +21,11 @@ func (e entry) prefix() uint32              { return uint32(e >> 32) }
 func (e entry) slot() Slot                  { return Slot(e) }
 
 // A segment is kept between these shares of its homes, in percent. Growing in
-// small steps keeps the index near ten bytes a row at every size.
+// small steps keeps the index near ten bytes a row at every size. The gap must be
+// more than a sixteenth, which the tail can take, or a segment could be full as soon as it was rebuilt.
 const (
-	rebuiltLoad = 78
-	fullLoad    = 88
+	rebuiltLoad = 83
+	fullLoad    = 89
 )
 
 // tail is the room after the last home for the entries that are pushed past it.
