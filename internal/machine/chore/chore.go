@@ -8,6 +8,7 @@
 package chore
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,13 +38,43 @@ type Pacer struct {
 
 	mu    sync.Mutex // held through a rest, so that all chores share it
 	shift shift
+
+	// cores has an element for each core that is taken; see TakeCore.
+	cores chan struct{}
 }
 
 // NewPacer returns a pacer for a cluster with the given staleness target.
-func NewPacer(target time.Duration) *Pacer { return &Pacer{shift: shift{target: target}} }
+func NewPacer(target time.Duration) *Pacer {
+	return &Pacer{shift: shift{target: target}, cores: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))}
+}
+
+// Core is the right to keep one core busy. The zero value is none.
+type Core struct{ of chan struct{} }
+
+// TakeCore waits, while lookups arrive, until another piece of work would still leave them a core.
+// Release the core before waiting for anything but a lock.
+func (p *Pacer) TakeCore() Core {
+	if p == nil || !p.serving(clock.Now()) {
+		return Core{}
+	}
+	p.cores <- struct{}{}
+	return Core{p.cores}
+}
+
+// Release gives the core back. It does nothing the second time.
+func (c *Core) Release() {
+	if c.of != nil {
+		<-c.of
+		c.of = nil
+	}
+}
 
 // LookedUp says that a lookup was answered.
 func (p *Pacer) LookedUp(now time.Duration) { p.lookedUp.Store(int64(now)) }
+
+func (p *Pacer) serving(now time.Duration) bool {
+	return now-time.Duration(p.lookedUp.Load()) <= idleAfter
+}
 
 // Done follows each piece of work, and may sleep. No lock may be held that a lookup needs.
 func (p *Pacer) Done(began time.Duration) {
@@ -51,7 +82,7 @@ func (p *Pacer) Done(began time.Duration) {
 		return
 	}
 	now := clock.Now()
-	if now-time.Duration(p.lookedUp.Load()) > idleAfter {
+	if !p.serving(now) {
 		return
 	}
 	p.mu.Lock()

@@ -57,7 +57,7 @@ type peer interface {
 
 // Exchange holds all of a node's feed connections. It is safe for concurrent use.
 type Exchange struct {
-	// Chores, if set before Run, paces the taking in of frames.
+	// Chores, if set before Run, keeps the work of connections out of the way of lookups.
 	Chores *chore.Pacer
 
 	// Credentials, if set before Run, puts every connection under TLS.

@@ -77,7 +77,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 		socket.lane.identify(remote, s.peer)
 	}
 	var sender sync.WaitGroup
-	sender.Go(func() { socket.fail(s.send()) })
+	sender.Go(func() { socket.fail(s.send(x.Chores)) })
 	socket.fail(s.receive(x.Chores, remote))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
@@ -159,13 +159,19 @@ func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
 }
 
 // send takes turns for as long as the peer has frames, and sleeps when it has none.
-func (s *session) send() error {
+func (s *session) send(chores *chore.Pacer) error {
 	for {
 		turn, err := s.socket.awaitTurn(s.peer.Weight)
 		if err != nil {
 			return err
 		}
+		// One block wakes a sender for each of a shard's hosts. If they all ran at once,
+		// a lookup would wait for the last of them. A turn of a budget cannot wait.
+		if s.socket.lane == nil {
+			s.socket.core = chores.TakeCore()
+		}
 		more, err := s.use(turn)
+		s.socket.core.Release()
 		s.socket.finishTurn()
 		if err != nil {
 			return err

@@ -9,9 +9,11 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/machine/chore"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -33,7 +35,9 @@ type socket struct {
 	lane    *lane         // nil inside a site
 	rest    time.Duration // before the next read
 	counted ownCounts
-	cipher  *cipher // nil without TLS
+	// core is held by the goroutine that writes, for as long as it need not wait.
+	core   chore.Core
+	cipher *cipher // nil without TLS
 }
 
 // ownCounts is what the process itself can count of a connection.
@@ -184,10 +188,34 @@ func (s *socket) flush(limit int) error {
 	if s.outbox.Len() == 0 {
 		return nil
 	}
-	n, err := s.conn.Write(s.outbox.Next(limit))
+	n, err := s.write(s.outbox.Next(limit))
 	s.counted.written.Add(uint64(n))
 	s.counted.writes.Add(1)
 	return err
+}
+
+// write gives up the socket's core before it waits for a slow receiver, which must not hold up the others.
+func (s *socket) write(p []byte) (int, error) {
+	written := 0
+	if s.core != (chore.Core{}) {
+		if written = s.writeAtOnce(p); written == len(p) {
+			return written, nil
+		}
+		s.core.Release()
+	}
+	n, err := s.conn.Write(p[written:])
+	return written + n, err
+}
+
+// writeAtOnce writes what the kernel has room for. It leaves any error for the next write to find.
+func (s *socket) writeAtOnce(p []byte) (written int) {
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		_ = raw.Write(func(descriptor uintptr) bool {
+			written, _ = syscall.Write(int(descriptor), p)
+			return true
+		})
+	}
+	return max(written, 0)
 }
 
 // estimate stands in for the kernel's counters where there are none. It assumes
