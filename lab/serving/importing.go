@@ -17,7 +17,7 @@ import (
 
 const (
 	// codedRowBytes is about what a changed row of the model takes on a link.
-	codedRowBytes = 130
+	codedRowBytes = 115
 	// A link with the first budget carries next to nothing, and the second binds nothing. Both are in bits a second.
 	closedLink, openLink = 2e6, 100e9
 )
