@@ -120,7 +120,7 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	url, _ := servePage(t, "demo")
 	b := openTab(t, url)
 	b.see("#verdict", "All is well")
-	b.see(`[data-region="europe"]`, `(?s)fresh.*target 60 s.*bound 90 s.*4 of 4 ready.*% of 500 kbps`)
+	b.see(`[data-region="europe"]`, `(?s)fresh.*target 60 s.*bound 90 s.*6 of 6 ready.*% of 500 kbps`)
 
 	b.see(`[data-table="items"]`, `exact\s+none\s+0\s+0`)
 	b.flip("europe", false)
@@ -129,13 +129,13 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	b.see(`[data-region="europe"]`, `stale at worst; silent for`)
 	b.see(`[data-code="region_silent"]`, "move its traffic")
 	b.see(`[data-node="origin-1"]`, "down")
-	b.see(`[data-region="asia"]`, `(?s)3 of 4 ready.*1 gone.*asia-host-2`)
+	b.see(`[data-region="asia"]`, `(?s)5 of 6 ready.*1 gone.*asia-host-2`)
 	b.photograph("demo-broken")
 
 	for _, name := range []string{"europe", "origin-1", "asia-host-2"} {
 		b.flip(name, true)
 	}
-	b.see("body", `(?s)All is well(.*4 of 4 ready){3}`)
+	b.see("body", `(?s)All is well(.*6 of 6 ready){3}`)
 	b.photograph("demo-recovered")
 }
 
@@ -157,7 +157,7 @@ func TestBrowserIsToldWhenThePageIsOld(t *testing.T) {
 	c := start(t, smallest())
 	url, stop := servePage(t, "watch", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor), "--listen", "127.0.0.1:0")
 	b := openTab(t, url)
-	b.see(`[data-region="europe"]`, `(?s)target 10 min.*bound 15 min.*1 of 1 ready`)
+	b.see(`[data-region="europe"]`, `(?s)target 10 min.*bound 15 min.*3 of 3 ready`)
 	b.see("#doubt, button", "^$")
 	b.check("all comes from the binary", `performance.getEntriesByType("resource").every(r => r.name.startsWith(origin) && r.responseStatus == 200)`)
 	response, err := http.Post(url+"demo/europe/off", "", nil)
