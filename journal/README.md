@@ -20,6 +20,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
+- [A relay is a host that also imports](a-relay-is-a-host.md)
+- [Changing a region's relays while it serves](changing-relays.md)
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
