@@ -139,6 +139,17 @@ func TestAConnectionThatACongestedLinkStarvesForAWhileIsNoSickness(t *testing.T)
 	c.expect(1, "a")
 }
 
+func TestASenderThatKeepsBeingHeldUpBlamesNobody(t *testing.T) {
+	c := newCourt(t)
+	c.run(time.Second)
+	c.a.Reading = stalled
+	for range 20 {
+		c.now += 2 * time.Second
+		c.run(time.Second)
+	}
+	c.expect(0)
+}
+
 func TestAnIdleSiblingIsProbed(t *testing.T) {
 	c := newCourt(t)
 	c.a.Reading = stalled

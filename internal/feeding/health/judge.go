@@ -46,6 +46,8 @@ type Judge struct {
 	relays           map[string]*record
 	// Nobody is found sick before excusedUntil.
 	excusedUntil time.Duration
+	// stepped is the time of the last Step, or zero.
+	stepped time.Duration
 }
 
 // record is what a judge knows of one relay. It outlives the relay's connections.
@@ -99,10 +101,14 @@ func (j *Judge) trialLength() time.Duration { return 5 * j.firstBackoff() }
 func (j *Judge) probeLength() time.Duration { return 3*window + j.patience }
 
 // Excuse has nobody found sick until some time, because connections are known to be disturbed.
-func (j *Judge) Excuse(until time.Duration) { j.excusedUntil = until }
+func (j *Judge) Excuse(until time.Duration) { j.excusedUntil = max(j.excusedUntil, until) }
 
 // Step takes the node's connections to the relays of other sites, and moves each relay to its next state. Call it several times a second.
 func (j *Judge) Step(now time.Duration, connections []Peer) {
+	if j.stepped != 0 && now-j.stepped > longestObservation {
+		j.Excuse(now + 2*j.patience) // a sender that was held up itself is a poor judge
+	}
+	j.stepped = now
 	for _, connection := range connections {
 		if j.relays[connection.Name] == nil {
 			j.relays[connection.Name] = j.newRecord(now, connection)
