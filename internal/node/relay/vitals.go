@@ -29,7 +29,9 @@ const (
 	probeFile = "probe.tmp"
 	// slowProbe is many times what two syncs take on a spinning disk.
 	slowProbe = 600 * time.Millisecond
-	// slowProbes in a row make a slow disk. Fewer may only have waited behind a checkpoint.
+	// A probe counts in the disk's favour only if it is well below that.
+	quickProbe = slowProbe / 3
+	// So many more slow probes than quick ones make a slow disk, and as many quick ones clear it. Fewer may only have waited behind a checkpoint.
 	slowProbes = 3
 )
 
@@ -40,9 +42,10 @@ type diskWatch struct {
 	every  time.Duration
 
 	mu sync.Mutex
-	// slow counts the latest probes that were slow, and took is how long the last one was.
-	slow int
-	took time.Duration
+	// score counts slow probes less quick ones, from 0 to slowProbes. took is how long the last slow one was.
+	score int
+	slow  bool
+	took  time.Duration
 	// began is when the probe in progress did, if probing.
 	began   time.Duration
 	probing bool
@@ -79,12 +82,14 @@ func (w *diskWatch) begin(now time.Duration) {
 func (w *diskWatch) finish(now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.took, w.probing = now-w.began, false
-	if w.took >= slowProbe {
-		w.slow++
-	} else {
-		w.slow = 0
+	w.probing = false
+	switch took := now - w.began; {
+	case took >= slowProbe:
+		w.score, w.took = min(w.score+1, slowProbes), took
+	case took < quickProbe:
+		w.score = max(w.score-1, 0)
 	}
+	w.slow = w.score == slowProbes || w.slow && w.score > 0
 }
 
 // trouble returns an error while the disk is slow.
@@ -94,7 +99,7 @@ func (w *diskWatch) trouble(now time.Duration) error {
 	took := w.took
 	if hung := w.probing && now-w.began >= slowProbes*w.every; hung {
 		took = now - w.began
-	} else if w.slow < slowProbes {
+	} else if !w.slow {
 		return nil
 	}
 	return fmt.Errorf("its disk is slow, and took %v for a small write: rows still get through, but a restart will fetch more of them; check or replace the disk",

@@ -13,7 +13,10 @@ func TestADiskIsSlowOnlyWhileThatLasts(t *testing.T) {
 	for i, each := range []struct {
 		took time.Duration
 		slow bool
-	}{{time.Second, false}, {0, false}, {time.Second, false}, {time.Second, false}, {time.Second, true}, {0, false}} {
+	}{
+		{time.Second, false}, {0, false}, {time.Second, false}, {time.Second, false}, {time.Second, true},
+		{slowProbe / 2, true}, {0, true}, {0, true}, {0, false},
+	} {
 		w.begin(now)
 		now += each.took
 		w.finish(now)
