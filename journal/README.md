@@ -67,10 +67,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Overload costs lookups, not the host](a-host-under-overload.md)
 - [A full node evicts, and does not refuse](clients-that-hoard.md)
 - [A host rests between its chores](chores-beside-lookups.md)
+- [Lookups on a host that also imports](lookups-on-a-relay.md)
 - [A host's rests made it stale](hosts-that-fell-behind.md)
 - [A host listens to one relay, and level hosts share a feed](one-relay-and-one-block.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
+- [Receiving a row was mostly waiting for the index](receiving-a-row.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)

@@ -14,3 +14,21 @@ full (`MADV_COLLAPSE`). That costs one more copy of each row when it is first st
 runtime. So the target is met from about 700 MB up, and missed below: 1.22 at 256 MB. No design of the store would bring a shard of 128 MB within it.
 
 Sixteen lookups of 5,000 rows at once hold their answers in 16 buffers of 2 MB, which took 1 GB to 1.18. With eight sizes of buffer for each power of two it is 1.17, still over.
+
+## The heap around the index
+
+With a checksum in each row, 1 GB took 1.154. The index has 10.4 bytes a row, but after a load in key order the heap in use grew by 11.6 to 13.2: its segments were of
+many small sizes, and left Go's spans half empty. Segments now hold up to 8,192 keys, so that each has pages of its own, and are rebuilt at 83% full. That gave 10.1 to 10.6, and was no slower.
+Go also kept free heap after a load, 30 MB of it on a relay of 128 MB. A node that has become quiet now gives that back.
+
+| one run each, with TLS | a plain host | a relay that serves, with 10 hosts |
+|---|---|---|
+| 2 GB, before the larger segments: idle; under lookups and writes | 1.143; 1.144 | not measured |
+| 1 GB, the same | 1.158; 1.160 to 1.163 | not measured |
+| 1 GB, with them | 1.159; 1.164 | 1.19 to 1.22 |
+
+**So a host meets its target at 2 GB, and still misses it at 1 GB.** We expected the segments to save 0.008, and saw nothing of it in a whole host. We do not know why.
+Under lookups, garbage may just fill the gaps that they used to leave. The idle figure is read a second after the load, and a host of 128 MB was 11 MB smaller a few seconds later.
+
+The program's file is 20 MB of it. We could have dropped those pages from the count, but they would have stayed in the page cache. Entries of six bytes
+would save 0.009 at every size. They would have to read records to split a segment, and to tell more keys apart, and we did not build them.

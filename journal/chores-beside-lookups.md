@@ -1,5 +1,7 @@
 # A host rests between its chores
 
+Rows that come over a budgeted link, or are forwarded from one, are [no longer paced](lookups-on-a-relay.md).
+
 **The problem.** A host's p99 should stay within 1.5 times a quiet host's while it applies rows, catches up or writes a checkpoint.
 A quiet p99 is about half a millisecond. The baseline's was 10 to 27 ms while catching up, and 3 to 41 ms in a checkpoint.
 Even its quiet p99 was 6 to 12 ms in some rounds.
