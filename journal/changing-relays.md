@@ -44,5 +44,5 @@ Europe gained a relay, lost one, had a dead one replaced, and went from 2 shards
 No promise was broken. A full mesh loses on three counts: a new importer has none of the other region's bases, the links pause for 2 real seconds at each change of list,
 and on links as thin as these (0.64 Mbit/s) the floors of ten relays take a quarter. We did not find out how much of it would remain at full size.
 
-Scripted stories in `internal/simulation` catch each weakened rule. Random faults are much less likely to: in 100 seeds they caught a host that ignores joining relays twice,
+2,000 seeds of random changes among the other faults pass. Scripted stories in `internal/simulation` catch each weakened rule. Random faults are much less likely to: in 100 seeds they caught a host that ignores joining relays twice,
 new relays that take over unconfirmed once, and the other two never.
