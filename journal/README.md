@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What a receiver can make its sender keep](trust-flows-down.md)
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
+- [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [A relay is a host that also imports](a-relay-is-a-host.md)
 - [Changing a region's relays while it serves](changing-relays.md)
