@@ -76,17 +76,24 @@ func (p *Peer) failing() bool {
 	return p.Reading.Share() < failingShare
 }
 
-// starvation is the severity of [record.starved]. A connection that keeps breaking adds up, and one that is starved now and then does not.
-func starvation(connection *Peer) float64 {
-	switch {
-	case connection == nil || connection.Reading.Silent:
-		return Unclear
-	case connection.Reading.Share() < starvedShare || connection.Reading.Retransmitted > 2*heavyLoss*connection.Reading.Sent:
-		return Present
-	case connection.Reading.New:
+// starvation is the severity of [record.starved], which is already at some level.
+// A connection that keeps breaking adds up, and one that is starved now and then does not.
+func starvation(connection *Peer, level float64) float64 {
+	if connection == nil || connection.Reading.Silent {
 		return Unclear
 	}
-	return -3 * Present
+	switch reading := connection.Reading; {
+	case reading.Share() < starvedShare || reading.Retransmitted > 2*heavyLoss*reading.Sent:
+		return Present
+	case reading.Confirmed:
+		return -3 * Present
+	case reading.New && level > 0:
+		// The last connection starved and broke. That this one's first bytes were sent shows nothing.
+		return 2 * Present
+	case reading.New:
+		return Unclear
+	}
+	return Absent / 2
 }
 
 // carrying reports whether a connection between sites is shown to be sound, which takes a full load.

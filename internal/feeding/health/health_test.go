@@ -150,6 +150,17 @@ func TestASenderThatKeepsBeingHeldUpBlamesNobody(t *testing.T) {
 	c.expect(0)
 }
 
+func TestLostLargePacketsAreFoundOnALossyLinkToo(t *testing.T) {
+	c := newCourt(t)
+	c.b.Reading.Retransmitted = 2
+	// Each connection looks idle until its stall shows, and breaks after 4 s.
+	c.run(20*time.Second, func() {
+		age := c.now % (4 * time.Second)
+		c.a.Reading = Reading{New: age < longestDelay, Stalled: age > 2400*time.Millisecond}
+	})
+	c.expect(1, "a")
+}
+
 func TestAnIdleSiblingIsProbed(t *testing.T) {
 	c := newCourt(t)
 	c.a.Reading = stalled

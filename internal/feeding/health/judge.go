@@ -177,7 +177,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	default:
 		r.failing.Observe(now, Absent)
 	}
-	r.starved.Observe(now, starvation(connection))
+	r.starved.Observe(now, starvation(connection, r.starved.Level()))
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {
 		r.lastAiling = now
 	}
