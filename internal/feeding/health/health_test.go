@@ -175,6 +175,8 @@ func TestASmallShortfallCountsOnceRowsAreLate(t *testing.T) {
 	c.expect(0)
 	c.a.Late = true
 	c.run(3 * time.Second)
+	c.expect(0)
+	c.run(8 * time.Second)
 	c.expect(1, "a")
 }
 

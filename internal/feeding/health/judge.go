@@ -170,6 +170,8 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	case connection == nil || connection.Reading.Silent: // a dead relay is not a sick one
 		r.lastSilent = now
 		r.failing.Observe(now, Unclear)
+	case connection.failing() && connection.Reading.Share() >= failingShare:
+		r.failing.Observe(now, Present/5) // a small shortfall takes long to do harm
 	case connection.failing():
 		r.failing.Observe(now, Present)
 	case connection.Reading.New:
