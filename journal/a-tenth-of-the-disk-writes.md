@@ -81,7 +81,7 @@ The time on the link does not depend on the size, since the budget grows with th
 | all are ready after | 560 s | 555 s |
 
 We checked the third line with `slow-card` on both relays at 60 budgets, which is what 25 Gbit/s is to such a shard, from the moment that the power came back.
-The last host logged that it was ready 500 model seconds after the relays started. That makes 585 s, or 1.05 times.
+The last host logged that it was ready 477 and 500 model seconds after the relays started, in two runs. The slower makes 585 s, or 1.05 times.
 
 **What is worse than before.**
 
