@@ -85,7 +85,8 @@ func (w *diskWatch) finish(now time.Duration) {
 	w.probing = false
 	switch took := now - w.began; {
 	case took >= slowProbe:
-		w.score, w.took = min(w.score+1, slowProbes), took
+		missed := int(took / w.every) // the probes that this one kept from running would have been slow too
+		w.score, w.took = min(w.score+1+missed, slowProbes), took
 	case took < quickProbe:
 		w.score = max(w.score-1, 0)
 	}

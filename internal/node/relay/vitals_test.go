@@ -28,6 +28,10 @@ func TestADiskIsSlowOnlyWhileThatLasts(t *testing.T) {
 	if w.trouble(now+time.Minute) == nil {
 		t.Fatal("a disk that hangs is not reported")
 	}
+	w.finish(now + time.Minute)
+	if w.trouble(now+time.Minute) == nil {
+		t.Fatal("it is cleared by the end of the write that hung")
+	}
 }
 
 func TestAProbeLeavesNoFile(t *testing.T) {
