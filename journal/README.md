@@ -57,6 +57,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Routes through other regions](routes.md)
 - [What losing a neighbour costs the others](losing-a-neighbour.md)
 - [Lending a relay's share](lending-a-relays-share.md)
+- [Senders judge their relays, by comparing siblings](sick-relays.md)
 - [Going round a slow link](slow-links.md)
 - [What a change of sender costs](a-change-of-sender.md)
 - [Blocks that were coded against the wrong base](wrong-bases.md)
