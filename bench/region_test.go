@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -19,9 +18,9 @@ var precisions = []struct {
 }
 
 // oneRegion is the reference workload in one region, under TLS, with hosts that are not read.
-func oneRegion(b *testing.B, hosts int, rounding grid.Grid) plan {
+func oneRegion(b *testing.B, plainHosts int, rounding grid.Grid) plan {
 	p := reference(b)
-	p.regions, p.hosts, p.grid, p.tls, p.unread = p.regions[:1], hosts, rounding, true, true
+	p.regions, p.hosts, p.grid, p.tls, p.unread = p.regions[:1], plainHosts, rounding, true, true
 	return p
 }
 
@@ -30,10 +29,9 @@ func oneRegion(b *testing.B, hosts int, rounding grid.Grid) plan {
 //
 // Writes are spread evenly and the link has room for all, so every published row enters the region.
 func BenchmarkRegionCPU(b *testing.B) {
-	const hosts = 5
 	for _, precision := range precisions {
 		b.Run(precision.name, func(b *testing.B) {
-			p := oneRegion(b, hosts, precision.grid)
+			p := oneRegion(b, *hosts, precision.grid)
 			p.budget = unlimited
 			writes := &p.workload.Populations[0].Writes
 			writes.Skew, writes.Changed, writes.Within = 0, 0.002, time.Second
@@ -49,7 +47,7 @@ func BenchmarkRegionCPU(b *testing.B) {
 			one := c.cpuPerRow(10 * time.Minute)
 			c.converge()
 
-			added := (all.relays - one.relays) / (hosts - 1)
+			added := (all.relays - one.relays) / float64(*hosts-1)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(min(all.rowsPerSecond, one.rowsPerSecond), "rows/s")
 			b.ReportMetric(one.relays-added, "relays-µs/row")
@@ -63,13 +61,13 @@ func BenchmarkRegionCPU(b *testing.B) {
 type rowCost struct{ relays, host, rowsPerSecond float64 }
 
 func (c *cluster) cpuPerRow(span time.Duration) rowCost {
-	relays, hosts := c.usage(c.allRelays()), c.usage(c.Hosts)
+	relays, plain := c.usage(c.allRelays()), c.usage(c.Hosts)
 	began, rowsBefore := time.Now(), c.rows
 	c.runInTime(span)
 	rows := float64(c.rows - rowsBefore)
 	return rowCost{
 		relays:        (c.usage(c.allRelays()).cpuSeconds - relays.cpuSeconds) * 1e6 / rows,
-		host:          (c.usage(c.Hosts).cpuSeconds - hosts.cpuSeconds) * 1e6 / rows / float64(len(c.Hosts)),
+		host:          (c.usage(c.Hosts).cpuSeconds - plain.cpuSeconds) * 1e6 / rows / float64(len(c.Hosts)),
 		rowsPerSecond: rows / time.Since(began).Seconds(),
 	}
 }
@@ -87,7 +85,7 @@ func (c *cluster) runInTime(span time.Duration) {
 // other relay is down, at the reference budget. It works that out for a shard of 125 GB, in real time.
 func BenchmarkRegionBytes(b *testing.B) {
 	const (
-		hosts      = 19
+		plainHosts = 19
 		shardBytes = 125e9
 		span       = 10 * time.Minute
 		// The kernel counts what the hosts read. A full Ethernet frame carries 1,448 of those bytes in 1,538.
@@ -95,7 +93,7 @@ func BenchmarkRegionBytes(b *testing.B) {
 	)
 	for _, precision := range precisions {
 		b.Run(precision.name, func(b *testing.B) {
-			c := load(b, oneRegion(b, hosts, precision.grid))
+			c := load(b, oneRegion(b, plainHosts, precision.grid))
 			c.run(10*time.Minute, func() {})
 			c.allRelays()[0].Kill()
 			c.run(10*time.Minute, func() {})
@@ -104,8 +102,8 @@ func BenchmarkRegionBytes(b *testing.B) {
 			sent := (c.usage(c.Hosts).read - before) * framing
 
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(sent/hosts/float64(c.rows-rowsBefore), "B/published-row/host")
-			b.ReportMetric(8*sent/span.Seconds()*shardBytes/float64(c.bytes)/1e9, fmt.Sprintf("Gbit/s-to-%d-hosts", hosts))
+			b.ReportMetric(sent/plainHosts/float64(c.rows-rowsBefore), "B/published-row/host")
+			b.ReportMetric(8*sent/span.Seconds()*shardBytes/float64(c.bytes)/1e9, "Gbit/s-at-3TB")
 			c.converge()
 		})
 	}
