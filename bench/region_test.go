@@ -29,6 +29,7 @@ func oneRegion(b *testing.B, plainHosts int, rounding grid.Grid) plan {
 //
 // Writes are spread evenly and the link has room for all, so every published row enters the region.
 func BenchmarkRegionCPU(b *testing.B) {
+	const span = 40 * time.Minute // long enough for a fair share of checkpoints
 	for _, precision := range precisions {
 		b.Run(precision.name, func(b *testing.B) {
 			p := oneRegion(b, *hosts, precision.grid)
@@ -37,14 +38,14 @@ func BenchmarkRegionCPU(b *testing.B) {
 			writes.Skew, writes.Changed, writes.Within = 0, 0.002, time.Second
 			c := load(b, p)
 			c.run(5*time.Minute, func() {})
-			all := c.cpuPerRow(10 * time.Minute)
+			all := c.cpuPerRow(span)
 			c.converge()
 			for _, host := range c.Hosts[1:] {
 				host.Kill()
 			}
 			c.Hosts = c.Hosts[:1]
 			c.run(time.Minute, func() {})
-			one := c.cpuPerRow(10 * time.Minute)
+			one := c.cpuPerRow(span)
 			c.converge()
 
 			added := (all.relays - one.relays) / float64(*hosts-1)

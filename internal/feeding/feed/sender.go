@@ -94,6 +94,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	if f.delta && request.KnowsAbbreviations {
 		f.sender.numbers = tableNumbers{}
 	}
+	f.sender.forwarding = neverForwarding
 	if f.eager && request.TakesForwarded {
 		f.sender.forwarding = catchingUp
 		f.sender.chooseForwarding(now)
