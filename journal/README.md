@@ -72,6 +72,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Lookups on a host that also imports](lookups-on-a-relay.md)
 - [A host's rests made it stale](hosts-that-fell-behind.md)
 - [A host listens to one relay, and level hosts share a feed](one-relay-and-one-block.md)
+- [A relay forwards the blocks that it imports](forwarding-coded-blocks.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
 - [Receiving a row was mostly waiting for the index](receiving-a-row.md)
