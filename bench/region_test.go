@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // precisions has the grid that `precision: auto` settles on for the reference workload. The benchmarks
@@ -24,53 +25,47 @@ func oneRegion(b *testing.B, plainHosts int, rounding grid.Grid) plan {
 	return p
 }
 
-// BenchmarkRegionCPU measures what a row that enters a region costs its two relays and a plain host.
-// It runs with all the hosts and then with only one, and so can tell the relays' own cost from what each host adds.
+// BenchmarkRegionCPU measures what a row that enters a region costs its two relays and a plain host. One region
+// has several hosts and another has one, which tells the relays' own cost from what each host adds. They
+// run side by side, since a shared machine's speed varies by more than that difference from minute to minute.
 //
-// Writes are spread evenly and the link has room for all, so every published row enters the region.
+// Writes are spread evenly and the links have room for all, so every published row enters each region.
 func BenchmarkRegionCPU(b *testing.B) {
 	const span = 40 * time.Minute // long enough for a fair share of checkpoints
 	for _, precision := range precisions {
 		b.Run(precision.name, func(b *testing.B) {
 			p := oneRegion(b, *hosts, precision.grid)
-			p.budget = unlimited
+			p.regions, p.budget = []string{"many", "one"}, unlimited
 			writes := &p.workload.Populations[0].Writes
 			writes.Skew, writes.Changed, writes.Within = 0, 0.002, time.Second
 			c := load(b, p)
-			c.run(5*time.Minute, func() {})
-			all := c.cpuPerRow(span)
-			c.converge()
-			for _, host := range c.Hosts[1:] {
+			kept := *hosts + 1 // they are listed by region
+			for _, host := range c.Hosts[kept:] {
 				host.Kill()
 			}
-			c.Hosts = c.Hosts[:1]
-			c.run(time.Minute, func() {})
-			one := c.cpuPerRow(span)
-			c.converge()
+			c.Hosts = c.Hosts[:kept]
+			c.run(5*time.Minute, func() {})
 
-			added := (all.relays - one.relays) / float64(*hosts-1)
+			withMany, withOne, plain := c.startCPU(c.Relays["many"]), c.startCPU(c.Relays["one"]), c.startCPU(c.Hosts)
+			began, rowsBefore := time.Now(), c.rows
+			c.runInTime(span)
+			rows := float64(c.rows - rowsBefore)
+			many, one := withMany()/rows, withOne()/rows
+			added := (many - one) / float64(*hosts-1)
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(min(all.rowsPerSecond, one.rowsPerSecond), "rows/s")
-			b.ReportMetric(one.relays-added, "relays-µs/row")
+			b.ReportMetric(rows/time.Since(began).Seconds(), "rows/s")
+			b.ReportMetric(one-added, "relays-µs/row")
 			b.ReportMetric(added, "relays-µs/row/host")
-			b.ReportMetric(all.host, "host-µs/row")
+			b.ReportMetric(plain()/rows/float64(kept), "host-µs/row")
+			c.converge()
 		})
 	}
 }
 
-// rowCost is the microseconds of CPU for each published row, of all relays together and of one host.
-type rowCost struct{ relays, host, rowsPerSecond float64 }
-
-func (c *cluster) cpuPerRow(span time.Duration) rowCost {
-	relays, plain := c.usage(c.allRelays()), c.usage(c.Hosts)
-	began, rowsBefore := time.Now(), c.rows
-	c.runInTime(span)
-	rows := float64(c.rows - rowsBefore)
-	return rowCost{
-		relays:        (c.usage(c.allRelays()).cpuSeconds - relays.cpuSeconds) * 1e6 / rows,
-		host:          (c.usage(c.Hosts).cpuSeconds - plain.cpuSeconds) * 1e6 / rows / float64(len(c.Hosts)),
-		rowsPerSecond: rows / time.Since(began).Seconds(),
-	}
+// startCPU returns a function that gives the microseconds of CPU that some processes have used since this call.
+func (c *cluster) startCPU(processes []*local.Process) func() float64 {
+	before := c.usage(processes).cpuSeconds
+	return func() float64 { return (c.usage(processes).cpuSeconds - before) * 1e6 }
 }
 
 // runInTime is run, and fails if the trainer falls behind.
