@@ -44,7 +44,7 @@ func BenchmarkRegionCPU(b *testing.B) {
 				host.Kill()
 			}
 			c.Hosts = c.Hosts[:kept]
-			c.run(5*time.Minute, func() {})
+			c.run(30*time.Minute, func() {}) // so that all that the load set off is over
 
 			withMany, withOne, plain := c.startCPU(c.Relays["many"]), c.startCPU(c.Relays["one"]), c.startCPU(c.Hosts)
 			began, rowsBefore := time.Now(), c.rows
