@@ -13,7 +13,23 @@ A relay that stands in for its sibling would then send 41 Gbit/s through a card 
 
 With forwarding the figure no longer depends on the precision. It is the link's budget, over the shards, times the hosts.
 
-CPU_TABLE
+`RegionCPU` has TLS, folders on a disk, and 100,000 to 120,000 rows a second. It ran on a virtual machine of 8 cores whose speed wandered: the same decoder took 1.1 µs a row
+in one profile and 1.8 in another. The first three lines ran in turn within seven minutes. The last two are from an earlier form of the benchmark, before relays kept a redo log, and have both precisions.
+
+| µs for each row that enters | both relays | each host adds | a plain host |
+|---|---|---|---|
+| 5d53c00 | 9.6 | 0.62 | 2.8 |
+| **Coded blocks** (0be658c), exact | 8.6, 8.2 | 0.38, 0.52 | 2.5, 2.6 |
+| the same, `auto` | 7.7, 7.7 | 0.33, 0.32 | 2.6, 2.7 |
+| Raw rows, from one shared feed (bce33af) | 11.6, 11.1 | 0.56, 0.49 | 2.0, 1.9 |
+| Coded blocks (daa3492 and just after) | 8.2 to 9.1 | 0.08 to 0.25 | 2.4 to 2.6 |
+| The target | 3 | | 2 |
+
+Over all other runs, 5d53c00's relays took 7.8 to 10.0, and those with coded blocks and a redo log 6.4 to 9.9.
+
+**The relays' target is missed by a factor of two or more.** In the calmest profile one relay took 3.0 µs: 1.5 to decode and apply, 0.5 for its log and checkpoints, 0.2 each to read, to send,
+to tick and to schedule, and the rest for garbage. Two decodings alone use up the target. Ticks and pings would weigh less at a million rows a second, but 8 cores could not publish even 240,000.
+Some of those other runs also held comparisons, because a relay was wrongly found sick at the end of the load. The benchmark now warms up for longer.
 
 Raw rows are the cheaper for a plain host, by about half a microsecond. But they need twice the relays, each of which writes to disk, and the relays' logs would be five times the size.
 
@@ -39,9 +55,10 @@ Our first test of this passed without the rule. Its model had 600 rows, and so s
 
 - A session first stopped forwarding whenever its backlog had any row, since a block might need it as a base. Each row that a comparison found would then have doubled the wait before
   the next try, and kept a host on raw rows throughout. Now such a row is sent raw between blocks, and only a block that does fail ends the run.
-- We expected the relays' bookkeeping to be what kept them above 3 µs. It was about a third. Both relays decode, and decoding and applying a row takes each of them 1.4 µs.
+- We expected the relays' bookkeeping to be what kept them above 3 µs. Removing it saved about 3 µs of 11, since the second relay now decodes too.
 - Each host's turn took the partition's write lock: twenty times for each block, on a node that also answers lookups. A turn that only forwards now takes the read lock.
-- A write to each host for each block cost 0.25 µs for each row and host. Letting blocks gather for 4 ms gave 0.06 and 0.13 in two trials, but these differences are close to the noise.
+- We found what each host adds from two runs, one after the other. The machine drifted by more than the difference, and some answers were negative. The benchmark now runs two regions side by side.
+  So we do not know what letting blocks gather for 4 ms between writes is worth: one run gave 0.25 µs for each host without it, and one 0.13 with it.
 
 2,000 seeds of the simulation pass with forwarding. Four planted bugs in it are caught.
 

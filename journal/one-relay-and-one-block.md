@@ -33,6 +33,8 @@ Seven of twelve such runs were void, four of them with the change, because the l
 
 ## The convoy
 
+This has since been replaced by [forwarding coded blocks](forwarding-coded-blocks.md).
+
 Sessions that have nothing left to send join one feed. Whichever has a turn codes the next block, and puts it in every member's outbox.
 A member that has not been level for 256 messages copies the shared backlog and goes on alone, with no comparison. It joins again when it has caught up.
 
