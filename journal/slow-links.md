@@ -5,7 +5,7 @@ for 17 minutes. From the origin, it took a shard out in all four.
 
 **Choice.** Each relay decides alone, from ages that it has anyway ([alternative.go](../internal/feeding/route/alternative.go)). Measuring a link's speed was not tried:
 a backlog shows the same, and shows a slow link further upstream too. The relay moves a partition to a sender that keeps its own clearly fresher,
-and tries the plan again after three targets.
+and tries the plan again after three targets. (Ages alone [turned out not to be enough](a-mesh-after-a-cut.md).)
 
 At 128 MB, with the link narrow for 25 or 30 minutes; one run each. Hosts that refused, of 16, and the worst minute's mean staleness:
 

@@ -1,0 +1,36 @@
+# A mesh that never recovered from a cut
+
+**The problem.** Europe was cut off for 10 minutes, in a mesh with 85% of the usual budgets (`mesh-cut`). Its links need about 60% of that.
+Five minutes after the heal the backlog was nearly gone: 1,199 rows, from 40,000. Then it grew again, and 20 minutes after the heal the mean was 4.0 s and still rising.
+
+The relays' logs showed why. A link with any backlog holds its cold rows until their deadlines, so its frontier is nearly a target old until the backlog is gone.
+[The rule for slow links](slow-links.md) took that for slowness, and moved partitions to links that had just caught up. There they had no bases, and crossed raw.
+A sender's share of a link carried one partition, so a second overloaded it. Both partitions then looked old, also to the three regions that took them from there, and those moved too.
+
+That rule's journal says that measuring a link was not tried, because "a backlog shows the same". That was the wrong guess: a backlog does not show whether it is shrinking.
+
+## Options
+
+At 64 MB for `mesh-cut`, and 128 MB for the others, on machines of 8 cores. Each figure is one run. The first column is from 10 minutes after the heal onward.
+
+| a partition leaves its link when | `mesh-cut`: worst minute's mean; stalest row | `slow-link`: hosts that refused; stalest row | `uneven-mesh`: mean; stalest row |
+|---|---|---|---|
+| its frontier is old (5d53c00) | 4.0 s and rising; 578 s | 0; 683 and 797 s, in earlier runs | 49 s; 801 s |
+| it is past the target, and falling further behind | 0.17, 0.20 s; 7, 8 s, with both runs on one machine | **12**; 890 s | not run |
+| **that, or a sender on its path is congested** | 0.02, 0.06 s; 1.3, 2.6 s | 0; 667 and 633 s | 44 s; 796 s |
+
+The second is the first with one case deleted. It recovers, which confirmed the cause, but it leaves a link that really is slow too late.
+
+The third uses the meter that [finds sick relays](sick-relays.md). A sender knows what the budget allowed it while rows were waiting, and what it sent.
+On a full link the two are equal. If it sent under three quarters, it says so with its next ping, and a relay passes that on in its offers.
+So a region also learns of a slow link further upstream. The choice of where to go is as it was.
+
+Europe is now as fresh as before about 7 minutes after the heal, with no partition moved.
+
+**What we gave up.** An old frontier also evened out a plan that was merely unbalanced, such as two stand-ins on one sender's share. That now waits until the partition stalls.
+`uneven-mesh` was no worse for it.
+
+## Shares that do not divide
+
+`uneven-mesh` failed once on the way, and we suspected this change. The cause was the new layout. With two relays for each of two shards, a region's 6 partitions from the origin
+fall on its 4 relays as 2, 2, 1 and 1, and each relay has a quarter of every link out. With 48 partitions it passed under both rules. `freshet check` now warns of such a mesh.
