@@ -124,8 +124,9 @@ func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
 	c.Partition.Timeline.Add(frontier.Mark{Version: version, AsOf: asOf})
 }
 
-// SetLeading says whether this copy should feed the regions. No promise rests
-// on it: a deposed leader has only published rows, and nothing confirms it.
+// SetLeading says whether this copy should feed the regions. It may be told late that it no longer leads: a deposed
+// leader has only published rows, and nothing confirms it. But it must be told before it is given a version
+// or a confirmation from a later leader, and it must have all earlier leaders' versions when it begins; see feed/complete.go.
 func (c *Copy) SetLeading(leading bool) {
 	c.Lock()
 	defer c.Unlock()

@@ -135,6 +135,9 @@ func (c *Copy) dropDetouredRegions(now time.Duration, peers []*replica.Peer) {
 	// A region that is back from a cut is given time to return to us, and to the bases and deadlines kept for it.
 	for _, region := range slices.Clone(c.Regions) {
 		detours := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == region.Site && peer.Offered().Detours(c.ID) })
+		if detours {
+			region.Feed.FenceOff() // its file has a link that ours lacks, or else this changes nothing
+		}
 		if c.regions.of(region).detoured.Follow(now, detours && region.LastFed < latest, replica.Reconnection) {
 			c.RemoveRegion(region)
 			delete(c.regions, region)

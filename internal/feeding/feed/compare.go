@@ -233,6 +233,7 @@ func (c *comparison) correct(now time.Duration, f *Feed, ref priority.Ref, curre
 		return false
 	}
 	f.believe(now, ref, theirs, c.above)
+	f.fenceBehind(now, ref, belief.version, c.above)
 	return current.Version <= c.above
 }
 

@@ -42,7 +42,10 @@ type Receiver struct {
 	told    rowset.Cursor
 	// audited says that the last comparison was an audit.
 	audited bool
-	finder  finder
+	// complete and completeAsOf are what the last Progress said; see complete.go.
+	complete     bool
+	completeAsOf time.Duration
+	finder       finder
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -228,6 +231,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 		rows.Advance(to)
 		rows.Restamped = max(rows.Restamped, r.restamped)
 	}
+	r.followCompleteness(context, progress)
 	version := from
 	for i, age := range progress.MarkAgesMs {
 		version += row.Version(progress.MarkVersions[i])

@@ -1,8 +1,6 @@
 package feed
 
-import (
-	"github.com/larkfeed/freshet/internal/model/row"
-)
+import "github.com/larkfeed/freshet/internal/model/row"
 
 // After an override, a region may hold changes and deletes that the origin has lost, and the
 // origin cannot know which: the region may be cut off, or a single host may have them. So the origin
@@ -30,6 +28,9 @@ func (p *Partition) Restamp(version row.Version) {
 	}
 	p.Rows.Advance(version)
 	p.Rows.Horizon, p.Rows.Restamped = version, version
+	for _, feed := range p.feeds {
+		feed.FenceOff()
+	}
 	// A mark made since the loss says that nothing newer than what is left had been published, which is false.
 	p.Timeline.Clear()
 }

@@ -39,7 +39,8 @@ type Sender struct {
 	// sent counts the messages that carry rows, apart from forwarded blocks.
 	sent uint64
 	// restored says that the receiver has caught up at a moment when this copy was restored; see Progress.
-	restored bool
+	restored   bool
+	completion completion
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
@@ -71,6 +72,9 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
 	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.unknownKeysUpTo = theirs, max(f.unknownKeysUpTo, theirs)
+	if f.standby {
+		f.FenceOff()
+	}
 	f.catchUp(theirs)
 	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
@@ -87,6 +91,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	}
 	f.sender.grantFill(request)
 	if hasher := f.awaitChecks(request, start); hasher != nil {
+		f.FenceOff()
 		f.sender.becomeChecking(hasher)
 	} else {
 		f.sender.becomeComparing()
@@ -252,6 +257,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 			break // later marks would prove no more to this ping
 		}
 	}
+	progress.Complete = s.saysComplete(progress)
 	return progress
 }
 

@@ -94,8 +94,6 @@ func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe
 	return peer.Remote.Role == replica.Relay || peer.Remote.Role == replica.Host && peer.Local()
 }
 
-func (c *relayCopy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
-
 // HandleHurry passes a request from this region on to the site that we import from, on the next tick.
 // Another region's request is about our own feed to it.
 func (c *relayCopy) HandleHurry(now time.Duration, out *replica.Outbound) {

@@ -14,7 +14,8 @@ func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
 		c.caughtUpWith = append(c.caughtUpWith, relay)
 	}
-	if !c.Restored() && c.hasAllThatWasImported(now) {
+	_, complete := in.Receiver.Complete()
+	if !c.Restored() && (complete || c.hasAllThatWasImported(now)) {
 		c.BecomeRestored()
 	}
 	c.Observe(now)

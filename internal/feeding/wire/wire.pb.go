@@ -2320,7 +2320,10 @@ type Progress struct {
 	// At some moment of this session the receiver lacked nothing of the sender's.
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The same, at a moment when the sender held all that it may ever have fed.
-	Restored      bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The receiver holds every row that had been sent into its region by some time; see feed/complete.go.
+	// From the origin, that is the time of the last mark above. From a relay, it is the start of this session.
+	Complete      bool `protobuf:"varint,70,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2400,6 +2403,13 @@ func (x *Progress) GetDrained() bool {
 func (x *Progress) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *Progress) GetComplete() bool {
+	if x != nil {
+		return x.Complete
 	}
 	return false
 }
@@ -3052,7 +3062,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
-	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xcd\x01\n" +
+	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xe9\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3061,7 +3071,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\x05 \x03(\x04R\n" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
-	"\brestored\x18\a \x01(\bR\brestored\"\t\n" +
+	"\brestored\x18\a \x01(\bR\brestored\x12\x1a\n" +
+	"\bcomplete\x18F \x01(\bR\bcomplete\"\t\n" +
 	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +

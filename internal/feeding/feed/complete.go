@@ -1,0 +1,112 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A copy is complete as of some time if it holds every row that had been sent into its region by then, to whichever
+// relay. Nobody in the region can have served anything else. So a copy that has restarted, even on an old or empty
+// disk, may answer once it is complete as of its start. On a full link that takes a moment, where waiting
+// for the frontier to pass the start takes a whole target: most of the rows in between have not been sent to anyone.
+//
+// # From the origin
+//
+// Where a region is fed by the origin alone, the leader's feed can tell. Its belief is the sum of all that it has
+// sent, and each session begins by checking that belief against the receiver. What the belief cannot account for is
+// put behind a fence: a version that the receiver's frontier must reach, which it can only do by holding those rows.
+//
+//   - An earlier leader may have sent any version that it had, and may be sending still. So when
+//     a feed leaves standby, the fence goes to this copy's frontier, which covers all earlier terms.
+//   - The feed has lost track of what it sent if a row is spilled, or if the receiver gets rows by way of checks.
+//     Again the fence goes to this copy's frontier.
+//   - The comparison finds a row that the receiver lacks. Say that the feed sent version 9 to relay A, which served it and
+//     died, and that relay B has only version 8. The fence goes just above that row's floor, so B's frontier cannot reach it
+//     until the row has been sent again. The floor is put back to B's frontier, which makes the row the first that is due.
+//
+// Once the frontier has reached the fence, the receiver holds all that this leader and every earlier one has sent.
+// A later leader had sent nothing by the time of this one's last mark, since a mark confirms that there
+// was none. So the Progress says complete, and the receiver is complete as of the last mark in that Progress.
+//
+// # Inside a region
+//
+// A session begins after its receiver's start. So if a relay is complete as of a time after the session began, and
+// the receiver then catches up with it, the receiver is complete as of its own start. The Progress says that too.
+
+// ProveCompleteness says that only the origin's leaders send this partition to the feed's region, and that this
+// feed is one of theirs. It must be put on standby before its copy takes a version or a mark from a later leader.
+func (f *Feed) ProveCompleteness() { f.provesCompleteness = true }
+
+// FenceOff says that the region may have been sent any version that this copy holds, without the feed's knowing.
+func (f *Feed) FenceOff() { f.fence = max(f.fence, f.partition.Rows.Frontier) }
+
+// fenceBehind follows a comparison's finding that the receiver lacks a row. believed is the version that it was believed to hold.
+func (f *Feed) fenceBehind(now time.Duration, ref priority.Ref, believed, theirFrontier row.Version) {
+	ticket, waiting := f.backlog.find(ref)
+	if !f.provesCompleteness || !waiting {
+		return // it was spilled, or is below the frontier and is sent at once
+	}
+	entry := *f.backlog.at(ticket)
+	if entry.held < believed && entry.floor > theirFrontier {
+		f.forget(ref)
+		entry.floor = theirFrontier
+		f.enter(now, entry)
+	}
+	f.fence = max(f.fence, entry.floor+1)
+}
+
+// completion is how far a session inside a region is with making its receiver complete.
+type completion uint8
+
+const (
+	// senderIncomplete: this copy is not yet known to be complete as of the session's start.
+	senderIncomplete completion = iota
+	// senderComplete: it is, but the receiver has not caught up with it since.
+	senderComplete
+	// receiverComplete: it has, and every Progress says so.
+	receiverComplete
+)
+
+// NoteComplete says that this copy is complete as of some time after the session began.
+func (s *Sender) NoteComplete() { s.completion = max(s.completion, senderComplete) }
+
+// saysComplete reports whether a Progress that is otherwise finished may say complete.
+func (s *Sender) saysComplete(progress *wire.Progress) bool {
+	if s.feed.provesCompleteness {
+		return s.promised >= s.feed.fence && len(progress.MarkAgesMs) > 0
+	}
+	if s.completion == senderComplete && s.hasCaughtUpSinceComplete() {
+		s.completion = receiverComplete
+	}
+	return s.completion == receiverComplete
+}
+
+// hasCaughtUpSinceComplete is hasCaughtUp, for a moment after NoteComplete.
+func (s *Sender) hasCaughtUpSinceComplete() bool {
+	if s.forwarding != forwarding {
+		return s.Idle()
+	}
+	at := &s.cursor
+	if at.completeAt == 0 && s.lacksOnlyBlocks() {
+		at.completeAt = s.feed.partition.log.end()
+	}
+	return at.completeAt != 0 && at.unacknowledged >= at.completeAt
+}
+
+// Complete reports whether the last Progress said complete. From the origin, that is as of the
+// time returned. Inside a region it is as of the session's start, and the time means nothing.
+func (r *Receiver) Complete() (asOf time.Duration, complete bool) { return r.completeAsOf, r.complete }
+
+// followCompleteness follows a Progress that has been applied.
+func (r *Receiver) followCompleteness(context Context, progress *wire.Progress) {
+	// A frontier that is below the sender's horizon is held back, and so may not have reached the fence.
+	r.complete = progress.Complete && r.partition.Rows.Frontier >= max(r.promised, r.horizon)
+	r.completeAsOf = frontier.Never
+	if ages := progress.MarkAgesMs; len(ages) > 0 && context.PingSent != frontier.Never {
+		r.completeAsOf = frontier.Anchor(ages[len(ages)-1], context.PingSent)
+	}
+}
