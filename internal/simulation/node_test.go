@@ -73,7 +73,10 @@ func (w *world) start(n *node) {
 	}
 	switch n.Role {
 	case replica.Origin:
-		n.exporter = exporter.New(exporter.Options{Options: options, Regions: w.regions, Lenders: w.lenders(), MeshRegions: w.meshRegions(), Admit: w.admits})
+		n.exporter = exporter.New(exporter.Options{
+			Options: options, Regions: w.regions, Lenders: w.lenders(), MeshRegions: w.meshRegions(), Admit: w.admits,
+			DirectRegions: w.directRegions(),
+		})
 		n.replica = n.exporter.Node
 	case replica.Relay:
 		n.importer = importer.New(importer.Options{Options: options, Relays: relays, Route: choose, Lenders: w.lenders(), MeshRegions: w.meshRegions()})

@@ -19,13 +19,7 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
 		return false
 	}
-	if c.isBehind(now, peer, request, theirs) {
-		return false
-	}
-	if !slices.Contains(c.node.options.MeshRegions, peer.Remote.Site) {
-		c.RegionFor(peer.Remote.Site, row.Version(request.Frontier)).Feed.ProveCompleteness()
-	}
-	return true
+	return !c.isBehind(now, peer, request, theirs)
 }
 
 // Subscription is a relay's request to be fed, as Options.Admit sees it.

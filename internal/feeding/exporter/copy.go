@@ -22,6 +22,8 @@ type Copy struct {
 	termEnded bool
 	// regions adds to each of the feeds to other sites; see regions.go.
 	regions regionStates
+	// leases is by site; see lease.go.
+	leases map[string]lease
 	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
@@ -34,7 +36,7 @@ type Copy struct {
 }
 
 func newCopy(now time.Duration, node *Node, base *replica.Copy) *Copy {
-	c := &Copy{Copy: base, node: node, trackedSince: now}
+	c := &Copy{Copy: base, node: node, trackedSince: now, leases: map[string]lease{}}
 	c.regions = addRegions(&c.Contents, node.options.Regions)
 	return c
 }
@@ -93,6 +95,7 @@ func (c *Copy) CommitOverride(version row.Version) {
 	}
 	c.EndOutbound()
 	c.Partition.Restamp(version)
+	clear(c.leases)
 }
 
 // CommitDrop is Commit for a version that deletes all of a table's rows.

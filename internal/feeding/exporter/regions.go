@@ -56,8 +56,13 @@ func (c *Copy) TakeNote() []byte {
 	defer c.Unlock()
 	note := &wire.Note{Author: c.Options.Self.Incarnation}
 	for _, region := range c.Regions {
-		if rows := region.Feed.TakeDeliveries(); rows != nil || c.regions.of(region).noteDue {
-			note.Deliveries = append(note.Deliveries, &wire.Delivery{Region: region.Site, Frontier: uint64(region.Feed.Frontier()), Rows: rows})
+		rows, lease := region.Feed.TakeDeliveries(), c.leases[region.Site]
+		// A note may be lost, so one that a session is waiting for is repeated.
+		if rows != nil || c.regions.of(region).noteDue || c.leading && lease.waiting != nil {
+			note.Deliveries = append(note.Deliveries, &wire.Delivery{
+				Region: region.Site, Frontier: uint64(region.Feed.Frontier()), Rows: rows,
+				Lease: lease.id, AwaitedBy: lease.serial,
+			})
 		}
 		c.regions.of(region).noteDue = false
 	}
@@ -69,19 +74,21 @@ func (c *Copy) TakeNote() []byte {
 }
 
 // ApplyNote brings a follower's feeds in step with its leader's.
-// A note is only a hint, so one that cannot be used is ignored.
+// Its deliveries are only a hint, but no committed note may be skipped, since each names a lease.
 func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 	var note wire.Note
-	if proto.Unmarshal(encoded, &note) != nil || note.Author == c.Options.Self.Incarnation {
+	if proto.Unmarshal(encoded, &note) != nil {
 		return
 	}
 	c.Lock()
 	defer c.Unlock()
-	if c.Closed() || c.leading {
-		return
-	}
+	own := note.Author == c.Options.Self.Incarnation
 	for _, delivery := range note.Deliveries {
-		if slices.Contains(c.node.options.Regions, delivery.Region) {
+		if c.Closed() || !slices.Contains(c.node.options.Regions, delivery.Region) {
+			continue
+		}
+		c.applyLease(delivery, own)
+		if !own && !c.leading {
 			region := c.RegionFor(delivery.Region, row.Version(delivery.Frontier))
 			region.Feed.ApplyDeliveries(now, delivery.Rows)
 			c.regions.of(region).noted = row.Version(delivery.Frontier)
@@ -136,7 +143,8 @@ func (c *Copy) dropDetouredRegions(now time.Duration, peers []*replica.Peer) {
 	for _, region := range slices.Clone(c.Regions) {
 		detours := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == region.Site && peer.Offered().Detours(c.ID) })
 		if detours {
-			region.Feed.FenceOff() // its file has a link that ours lacks, or else this changes nothing
+			// Whatever our file says, this region has another sender.
+			region.Feed.FenceOff()
 		}
 		if c.regions.of(region).detoured.Follow(now, detours && region.LastFed < latest, replica.Reconnection) {
 			c.RemoveRegion(region)

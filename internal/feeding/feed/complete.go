@@ -24,6 +24,7 @@ import (
 //     a feed leaves standby, the fence goes to this copy's frontier, which covers all earlier terms.
 //   - The feed has lost track of what it sent if a row is spilled, or if the receiver gets rows by way of checks.
 //     Again the fence goes to this copy's frontier.
+//   - A host answers for an absent row with its frontier. So the fence covers every frontier that a session was promised.
 //   - The comparison finds a row that the receiver lacks. Say that the feed sent version 9 to relay A, which served it and
 //     died, and that relay B has only version 8. The fence goes just above that row's floor, so B's frontier cannot reach it
 //     until the row has been sent again. The floor is put back to B's frontier, which makes the row the first that is due.
@@ -31,6 +32,10 @@ import (
 // Once the frontier has reached the fence, the receiver holds all that this leader and every earlier one has sent.
 // A later leader had sent nothing by the time of this one's last mark, since a mark confirms that there
 // was none. So the Progress says complete, and the receiver is complete as of the last mark in that Progress.
+//
+// That alone would leave a new leader unable to prove anything for a whole target. So a relay that has been told complete gets
+// a lease, which it keeps for as long as no other is fed, whoever leads (exporter/lease.go). Nobody in the region holds
+// a row that the leaseholder lacks. Once a new leader has compared with it, the belief accounts for all, and the fence comes down.
 //
 // # Inside a region
 //
@@ -43,6 +48,36 @@ func (f *Feed) ProveCompleteness() { f.provesCompleteness = true }
 
 // FenceOff says that the region may have been sent any version that this copy holds, without the feed's knowing.
 func (f *Feed) FenceOff() { f.fence = max(f.fence, f.partition.Rows.Frontier) }
+
+// AwaitLease holds back the session's rows and Progress until GrantLease.
+// renewal says that the receiver holds the region's present lease.
+func (s *Sender) AwaitLease(renewal bool) {
+	s.lease = sessionLease{pending: true, renewal: renewal && s.state != Checking}
+}
+
+// GrantLease says that the session's lease is in the log. The receiver is given it once it is complete.
+func (s *Sender) GrantLease(id uint64) {
+	s.lease.pending = false
+	s.lease.undelivered = id
+}
+
+// sessionLease is a session's part in the lease of its region.
+type sessionLease struct {
+	pending bool
+	// renewal is true until the fence has been lowered for a receiver that held the lease already.
+	renewal bool
+	// undelivered is the lease, until a Progress has carried it.
+	undelivered uint64
+}
+
+// lowerFenceForLeaseholder precedes each Progress. Before the first, the comparison has ended, and has raised the
+// belief to all that the receiver holds. A spilled row is the exception, since nothing is remembered of it.
+func (s *Sender) lowerFenceForLeaseholder() {
+	if s.lease.renewal && s.feed.spill.rows == 0 {
+		s.feed.fence = s.promised
+	}
+	s.lease.renewal = false
+}
 
 // fenceBehind follows a comparison's finding that the receiver lacks a row. believed is the version that it was believed to hold.
 func (f *Feed) fenceBehind(now time.Duration, ref priority.Ref, believed, theirFrontier row.Version) {
@@ -74,15 +109,20 @@ const (
 // NoteComplete says that this copy is complete as of some time after the session began.
 func (s *Sender) NoteComplete() { s.completion = max(s.completion, senderComplete) }
 
-// saysComplete reports whether a Progress that is otherwise finished may say complete.
-func (s *Sender) saysComplete(progress *wire.Progress) bool {
+// addCompleteness finishes a Progress.
+func (s *Sender) addCompleteness(progress *wire.Progress) {
 	if s.feed.provesCompleteness {
-		return s.promised >= s.feed.fence && len(progress.MarkAgesMs) > 0
+		progress.Complete = s.promised >= s.feed.fence && len(progress.MarkAgesMs) > 0
+		if progress.Complete {
+			progress.Lease = s.lease.undelivered
+			s.lease.undelivered = 0
+		}
+		return
 	}
 	if s.completion == senderComplete && s.hasCaughtUpSinceComplete() {
 		s.completion = receiverComplete
 	}
-	return s.completion == receiverComplete
+	progress.Complete = s.completion == receiverComplete
 }
 
 // hasCaughtUpSinceComplete is hasCaughtUp, for a moment after NoteComplete.
@@ -105,6 +145,9 @@ func (r *Receiver) Complete() (asOf time.Duration, complete bool) { return r.com
 func (r *Receiver) followCompleteness(context Context, progress *wire.Progress) {
 	// A frontier that is below the sender's horizon is held back, and so may not have reached the fence.
 	r.complete = progress.Complete && r.partition.Rows.Frontier >= max(r.promised, r.horizon)
+	if r.complete && progress.Lease != 0 {
+		r.Lease = progress.Lease
+	}
 	r.completeAsOf = frontier.Never
 	if ages := progress.MarkAgesMs; len(ages) > 0 && context.PingSent != frontier.Never {
 		r.completeAsOf = frontier.Anchor(ages[len(ages)-1], context.PingSent)

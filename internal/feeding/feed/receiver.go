@@ -22,6 +22,8 @@ type Receiver struct {
 	// Restored says that the session has caught up at a moment when its sender was restored: when
 	// that held all that it may ever have fed to anyone, in this life or an earlier one.
 	Restored bool
+	// Lease is the one that an origin node has given in this session, or zero; see complete.go.
+	Lease uint64
 	// SenderTables is what the sender holds, if it awaits checks.
 	SenderTables []*wire.TableSize
 

@@ -41,6 +41,7 @@ type Sender struct {
 	// restored says that the receiver has caught up at a moment when this copy was restored; see Progress.
 	restored   bool
 	completion completion
+	lease      sessionLease
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
@@ -112,6 +113,7 @@ func (s *Sender) Feed() *Feed { return s.feed }
 
 // Close ends the session. The feed goes on recording.
 func (s *Sender) Close() {
+	s.feed.fence = max(s.feed.fence, s.promised)
 	if s.forwarding == forwarding {
 		s.forwarding = catchingUp
 		s.feed.partition.log.removeReader(s)
@@ -227,17 +229,20 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	return out
 }
 
-// holdsBack reports whether rows must wait for the opening comparison.
-func (s *Sender) holdsBack() bool { return s.Comparing() && !s.feed.eager || s.opening.filling() }
+// holdsBack reports whether rows must wait for the opening comparison, or for a lease.
+func (s *Sender) holdsBack() bool {
+	return s.Comparing() && !s.feed.eager || s.opening.filling() || s.lease.pending
+}
 
 // Progress returns the message that moves the receiver's frontier and dates
 // it, or nil if none can be sent yet. Its marks count back from the arrival
 // of the receiver's last ping. restored says that this copy holds all that it
 // may have fed before its last start.
 func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progress {
-	if s.Comparing() || len(s.outbox) > 0 {
+	if s.Comparing() || len(s.outbox) > 0 || s.lease.pending {
 		return nil
 	}
+	s.lowerFenceForLeaseholder()
 	if caughtUp, restored := s.hasCaughtUp(restored); caughtUp {
 		s.becomeCaughtUp(restored)
 	}
@@ -257,7 +262,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 			break // later marks would prove no more to this ping
 		}
 	}
-	progress.Complete = s.saysComplete(progress)
+	s.addCompleteness(progress)
 	return progress
 }
 

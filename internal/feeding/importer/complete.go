@@ -20,7 +20,23 @@ func (c *relayCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 		c.BecomeRestored()
 		c.passOnCompleteness(asOf)
 	}
+	if in.Peer.Remote.Role == replica.Origin && in.Receiver.Lease != 0 {
+		c.lease = in.Receiver.Lease
+	}
 	c.Observe(now)
+}
+
+// HandleDamage gives up the lease, since the copy no longer holds all that it was sent.
+func (c *relayCopy) HandleDamage(now time.Duration) {
+	c.Copy.HandleDamage(now)
+	c.lease = 0
+}
+
+// waitsForFrontier reports whether the faster way has had its chance, and has failed.
+// Hurrying the frontier holds back the region's hot rows, so it is not asked for sooner.
+func (c *relayCopy) waitsForFrontier(now time.Duration) bool {
+	const chance = 2 * gather
+	return !c.Restored() && (now-c.Started() >= chance || slices.Contains(c.node.options.MeshRegions, c.Options.Self.Site))
 }
 
 // passOnCompleteness tells the sessions inside the region that had begun by a time as of which this copy is complete.

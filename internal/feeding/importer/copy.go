@@ -19,6 +19,8 @@ type relayCopy struct {
 	node *Node
 	// awaited is the time that some host needs the frontier to pass, or zero.
 	awaited time.Duration
+	// lease is the last that the origin gave this copy, or zero; see exporter/lease.go.
+	lease uint64
 
 	sources
 	refilling
@@ -58,7 +60,7 @@ func (c *relayCopy) hurry(now time.Duration) {
 		return
 	}
 	fellowRestored := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Peer.Local() && in.Receiver.Restored })
-	if !c.Restored() && !fellowRestored {
+	if c.waitsForFrontier(now) && !fellowRestored {
 		c.awaited = max(c.awaited, c.Started())
 	}
 	in.Hurry(now, c.awaited)
@@ -67,7 +69,7 @@ func (c *relayCopy) hurry(now time.Duration) {
 // hurryToServe is for a relay that serves, and has not been restored. It must wait for its frontier to pass
 // its start, which on a full link takes a whole target. So it asks whichever relay imports, itself included, to hurry.
 func (c *relayCopy) hurryToServe(now time.Duration) {
-	if !c.node.options.Serves || c.Restored() {
+	if !c.node.options.Serves || !c.waitsForFrontier(now) {
 		return
 	}
 	c.awaited = max(c.awaited, c.Started())
@@ -82,6 +84,9 @@ func (c *relayCopy) hurryToServe(now time.Duration) {
 func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	c.Subscribe(now, peer, func(in *replica.Inbound, request *wire.Subscribe) {
 		request.Preferred = c.action.Displace
+		if peer.Remote.Role == replica.Origin {
+			request.Lease = c.lease
+		}
 		if !peer.Local() && c.wantsRefill() {
 			in.Refill = &refill{copy: c, in: in}
 			request.CheckSecret = c.node.options.Secret[:]

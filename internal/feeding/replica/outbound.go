@@ -85,6 +85,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.stream = s.Peer.Attach(out)
 	s.Peer.fed.Store(true)
 	out.Sender = out.Feed.Open(now, request)
+	c.Policy.HandleAccepted(out, request)
 	if out.Region == nil {
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}

@@ -108,7 +108,7 @@ func (c *cluster) start(name string, image []byte) {
 	switch role, _, _ := strings.Cut(name, "-"); role {
 	case "origin":
 		n.Site = home
-		n.exporter = exporter.New(exporter.Options{Options: options(replica.Origin), Regions: []string{region}})
+		n.exporter = exporter.New(exporter.Options{Options: options(replica.Origin), Regions: []string{region}, DirectRegions: []string{region}})
 		n.replica = n.exporter.Node
 	case "relay":
 		plan := route.NewPlan(route.Topology{

@@ -42,6 +42,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/tally"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -93,6 +94,9 @@ func NewCopy(now time.Duration, base *replica.Copy, relays []string) *Copy {
 		sampling:    sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
 	}
 }
+
+// HandleAccepted is part of replica.Policy. Only the origin has anything to add to a session.
+func (c *Copy) HandleAccepted(*replica.Outbound, *wire.Subscribe) {}
 
 // servingCopy lets copyOf find a Copy inside whichever policy embeds it.
 func (c *Copy) servingCopy() *Copy { return c }

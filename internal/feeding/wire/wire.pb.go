@@ -1003,6 +1003,8 @@ type Subscribe struct {
 	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
 	// The same for Rows.table_number.
 	KnowsAbbreviations bool `protobuf:"varint,61,opt,name=knows_abbreviations,json=knowsAbbreviations,proto3" json:"knows_abbreviations,omitempty"`
+	// The last lease that the relay was given for this partition, if it has lost no row since.
+	Lease uint64 `protobuf:"fixed64,70,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The receiver takes Forwarded, and answers with Receipt. An older release does not.
 	TakesForwarded bool `protobuf:"varint,85,opt,name=takes_forwarded,json=takesForwarded,proto3" json:"takes_forwarded,omitempty"`
 	// The receiver has just started, and would like its missing rows ahead of the comparison.
@@ -1116,6 +1118,13 @@ func (x *Subscribe) GetKnowsAbbreviations() bool {
 		return x.KnowsAbbreviations
 	}
 	return false
+}
+
+func (x *Subscribe) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
 }
 
 func (x *Subscribe) GetTakesForwarded() bool {
@@ -2323,7 +2332,9 @@ type Progress struct {
 	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The receiver holds every row that had been sent into its region by some time; see feed/complete.go.
 	// From the origin, that is the time of the last mark above. From a relay, it is the start of this session.
-	Complete      bool `protobuf:"varint,70,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,70,opt,name=complete,proto3" json:"complete,omitempty"`
+	// With the first `complete` from the origin: the region's lease, to be shown in the next Subscribe.
+	Lease         uint64 `protobuf:"fixed64,71,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2412,6 +2423,13 @@ func (x *Progress) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *Progress) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
 }
 
 // Audited follows the last mend of an audit.
@@ -2765,7 +2783,11 @@ type Delivery struct {
 	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Frontier uint64                 `protobuf:"varint,2,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	// 24 bytes for each row: table, key and version, little-endian.
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The region's lease, or zero for none; see exporter/lease.go.
+	Lease uint64 `protobuf:"fixed64,70,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The session, if any, that is waiting for this note to be committed.
+	AwaitedBy     uint64 `protobuf:"varint,71,opt,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2819,6 +2841,20 @@ func (x *Delivery) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *Delivery) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Delivery) GetAwaitedBy() uint64 {
+	if x != nil {
+		return x.AwaitedBy
+	}
+	return 0
 }
 
 // Backlog is part of what a region lacked, in an origin's image.
@@ -2967,7 +3003,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xb6\x03\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xcc\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -2981,7 +3017,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12\x1f\n" +
 	"\vknows_grids\x18< \x01(\bR\n" +
 	"knowsGrids\x12/\n" +
-	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
+	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12\x14\n" +
+	"\x05lease\x18F \x01(\x06R\x05lease\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
 	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
@@ -3062,7 +3099,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
-	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xe9\x01\n" +
+	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xff\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3072,7 +3109,8 @@ const file_wire_proto_rawDesc = "" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
 	"\brestored\x18\a \x01(\bR\brestored\x12\x1a\n" +
-	"\bcomplete\x18F \x01(\bR\bcomplete\"\t\n" +
+	"\bcomplete\x18F \x01(\bR\bcomplete\x12\x14\n" +
+	"\x05lease\x18G \x01(\x06R\x05lease\"\t\n" +
 	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
@@ -3096,11 +3134,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\x06R\x06author\x126\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x16.freshet.wire.DeliveryR\n" +
-	"deliveries\"R\n" +
+	"deliveries\"\x87\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"d\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x14\n" +
+	"\x05lease\x18F \x01(\x06R\x05lease\x12\x1d\n" +
+	"\n" +
+	"awaited_by\x18G \x01(\x04R\tawaitedBy\"d\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +

@@ -142,7 +142,10 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		self: options.Self, shape: cluster.Shape(),
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
-	o.replica = exporter.New(exporter.Options{Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions()})
+	o.replica = exporter.New(exporter.Options{
+		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions(),
+		DirectRegions: cluster.DirectRegions(),
+	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
 	o.steering = newSteering(o)

@@ -196,6 +196,8 @@ func (m *member) poll() {
 		return
 	}
 	m.polling = true
+	// A note speaks for one leadership, and must not reach the log in a later one.
+	leadership := m.leadership
 	var condition Condition
 	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
 		m.polling = false
@@ -208,7 +210,7 @@ func (m *member) poll() {
 		}
 		m.condition = condition
 		for _, note := range condition.Notes {
-			if m.leadership != nil {
+			if leadership != nil && m.leadership == leadership {
 				_ = m.propose(now, note, nil) // notes may be lost
 			}
 		}
