@@ -1,0 +1,81 @@
+package replica_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/importer"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// startRelay starts the region's only relay from an image, and connects it to the origin.
+func (c *chain) startRelay(incarnation uint64, image []byte) {
+	options := chainOptions("relay", "east", replica.Relay)
+	options.Self.Incarnation = incarnation
+	c.relay = importer.New(importer.Options{
+		Options: options,
+		Relays:  func(partition.ID) []string { return []string{"relay"} },
+		Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: "training"} },
+	})
+	c.add(c.relay.Node.Node)
+	if image != nil {
+		if err := c.relay.Copy(0).Load(c.now, bytes.NewReader(image)); err != nil {
+			c.Fatal(err)
+		}
+	}
+	c.connect(c.origin.Node, c.relay.Node.Node, 6000)
+}
+
+// runWithLog also commits the origin's notes.
+func (c *chain) runWithLog(length time.Duration) {
+	for end := c.now + length; c.now < end; {
+		c.step()
+		if note := c.origin.Copy(0).TakeNote(); note != nil {
+			c.origin.Copy(0).ApplyNote(c.now, note)
+		}
+	}
+}
+
+func TestOnAFullLinkARestartedRelayNeedNotWaitForItsFrontier(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		c := &chain{T: t}
+		options := chainOptions("origin", "training", replica.Origin)
+		options.FeedMemory = 1 << 30
+		c.origin = exporter.New(exporter.Options{Options: options, Regions: []string{"east"}, DirectRegions: []string{"east"}})
+		c.add(c.origin.Node)
+		c.origin.Copy(0).SetLeading(true)
+		c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
+		c.startRelay(1, nil)
+		c.runWithLog(2 * chainTarget)
+		if newLeader { // the feed then knows nothing of what was sent before
+			c.origin.Copy(0).SetLeading(false)
+			c.origin.Copy(0).SetLeading(true)
+			c.runWithLog(2 * time.Second)
+		}
+		var image bytes.Buffer
+		if _, err := c.relay.Copy(0).Save(&image); err != nil {
+			t.Fatal(err)
+		}
+		c.runWithLog(time.Second) // these rows are lost
+		for _, way := range c.ways {
+			way.from.Close()
+		}
+		c.relay.Close()
+		c.ways = nil
+		c.startRelay(2, image.Bytes())
+		started := c.now
+		for c.relay.Ready(c.now) != nil && c.now < started+2*chainTarget {
+			c.runWithLog(chainStep)
+		}
+		waited, age := c.now-started, c.relay.Copy(0).Status(c.now).Age
+		t.Logf("new leader %t: ready after %v, with a frontier that is %v old", newLeader, waited, age)
+		if waited > chainTarget/10 || age < chainTarget/2 {
+			t.Errorf("new leader %t: the relay waited for its frontier, or the link is not full", newLeader)
+		}
+	}
+}
