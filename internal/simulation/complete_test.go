@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -18,13 +20,15 @@ func (w *world) directRegions() []string {
 	return w.regions
 }
 
-// newFullDirectWorld returns a cluster in which only the origin feeds the regions, over links that the trainer keeps full.
+// newFullDirectWorld returns a cluster of one region, which only the origin feeds, over a link that is often full.
 func newFullDirectWorld(t *testing.T, seed uint64) *world {
 	w := newWorld(t, seed)
 	for _, n := range w.nodes {
 		w.stop(n)
 	}
 	w.options.Policy = priority.Priority
+	w.nodes = slices.DeleteFunc(w.nodes, func(n *node) bool { return n.Site != home && n.Site != "east" })
+	w.regions = w.regions[:1]
 	w.mesh, w.rate, w.auditEvery = false, 3000, 0
 	w.plan = w.newPlan(0)
 	if seed%4 != 0 {
@@ -36,30 +40,78 @@ func newFullDirectWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
-// A copy that is told that it is complete answers long before its frontier passes its start. So a row that it
-// lacks is missing for a short while only, and every row is looked at just before each crash and just after each recovery.
 func TestFaultsWhileRestartedNodesAreToldThatTheyAreComplete(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newFullDirectWorld(t, seed)
-		ready := map[*node][partitions]bool{}
-		serveOnRecovery := func() {
-			for _, n := range w.withRole(replica.Relay, replica.Host) {
-				var now [partitions]bool
-				for p := range now {
-					now[p] = n.running() && n.serving.Copy(partition.ID(p)).Ready(w.clock(n)) == nil
-				}
-				if now != ready[n] && n.running() {
-					w.serveAll(n)
-				}
-				ready[n] = now
-			}
-		}
-		w.run(2*target, w.train)
-		w.run(10*bound, w.train, serveOnRecovery, w.maybeLoseRowsInRegion, w.maybeChangeLeader)
+		watch := &restoreWatch{world: w, highest: make([]row.Version, len(w.rows)), owed: map[life][]row.Version{}}
+		w.run(target, w.train, watch.check)
+		w.run(6*bound, w.train, watch.check, w.maybeLoseRowsInRegion, w.maybeChangeLeader, w.maybeHinderImport)
 		w.heal()
-		w.run(target, w.train, serveOnRecovery)
+		w.run(target, w.train, watch.check)
 		w.converge()
 	})
+}
+
+// restoreWatch checks more than the promise: a copy that is restored holds all that any relay
+// of its region had held before it started, whether or not it served that itself.
+type restoreWatch struct {
+	*world
+	// highest is, for each row, the newest version that a relay has held.
+	highest []row.Version
+	// owed is highest as it was at each start. It is nil once the copy has been restored.
+	owed map[life][]row.Version
+}
+
+// life is one copy, from one start of its node to the next.
+type life struct {
+	incarnation uint64
+	partition   partition.ID
+}
+
+func (w *restoreWatch) check() {
+	for _, n := range w.withRole(replica.Relay, replica.Host) {
+		for _, p := range partition.All(partitions) {
+			if n.running() {
+				w.checkCopy(n, p)
+			}
+		}
+	}
+	for _, n := range w.withRole(replica.Relay) {
+		for i, h := range w.rows {
+			if n.running() {
+				held, _ := w.read(n, h)
+				w.highest[i] = max(w.highest[i], held.Version)
+			}
+		}
+	}
+}
+
+func (w *restoreWatch) checkCopy(n *node, p partition.ID) {
+	this := life{n.Incarnation, p}
+	if _, seen := w.owed[this]; !seen {
+		w.owed[this] = slices.Clone(w.highest)
+	}
+	if !n.serving.Copy(p).Restored() {
+		return
+	}
+	for i, version := range w.owed[this] {
+		if h := w.rows[i]; h.partition == p {
+			if held, _ := w.read(n, h); held.Version < version {
+				w.fatalf("%s is restored with %v at %d, so its region went back from %d", n.Name, h, held.Version, version)
+			}
+		}
+	}
+	w.owed[this] = nil
+}
+
+// maybeHinderImport has the relays change places, or hear late from the origin or from each other.
+func (w *world) maybeHinderImport() {
+	if w.chance(0.01) {
+		w.cutFor([2]string{pick(w.random, w.withRole(replica.Origin)...).Name, pick(w.random, w.withRole(replica.Relay)...).Name}, w.between(0, bound))
+	}
+	if w.chance(0.02) {
+		w.slowConnection()
+	}
 }
 
 // maybeLoseRowsInRegion has a relay, and perhaps a host, hold rows that the other relay lacks, and then lose them.
