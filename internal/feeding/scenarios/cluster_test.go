@@ -55,6 +55,8 @@ type cluster struct {
 	// served is the newest version of each row that each node could have served, in any of its lives.
 	served map[string]map[uint64]row.Version
 	starts uint64
+	// stalled is the pairs of names between which nothing is carried, from the first to the second.
+	stalled map[[2]string]bool
 	transcript
 }
 
@@ -70,6 +72,8 @@ type node struct {
 	// An origin node has the first of these, and a relay or host the second.
 	exporter *exporter.Node
 	serving  *serving.Node
+	// isolated says that an origin node hears nothing of the log.
+	isolated bool
 	// planted says that a scenario has put a false row in the copy.
 	planted bool
 	// seen is the node as the transcript last showed it.
@@ -205,6 +209,9 @@ func (c *cluster) append(e entry) {
 
 // applyLog brings an origin node up to date, and confirms that it is, as its Raft group would.
 func (c *cluster) applyLog(n *node) {
+	if n.isolated {
+		return
+	}
 	held := n.exporter.Copy(0)
 	for applied := int(held.Status(c.now).Frontier); applied < len(c.log); applied++ {
 		e, version := c.log[applied], row.Version(applied+1)
@@ -233,7 +240,7 @@ func (c *cluster) tick() {
 func (c *cluster) shareNote(from *node) {
 	note := from.exporter.Copy(0).TakeNote()
 	for _, n := range c.nodes {
-		if note != nil && n.exporter != nil {
+		if note != nil && n.exporter != nil && !from.isolated && !n.isolated {
 			n.exporter.Copy(0).ApplyNote(c.now, note)
 		}
 	}
@@ -246,6 +253,9 @@ func (c *cluster) deliver(from, to string) {
 		for _, link := range c.connections {
 			for i := range 2 {
 				if from != "" && (link.nodes[i].Name != from || link.nodes[1-i].Name != to) {
+					continue
+				}
+				if c.stalled[[2]string{link.nodes[i].Name, link.nodes[1-i].Name}] {
 					continue
 				}
 				if frame := link.peers[i].Next(c.now, nil, math.Inf(1)); len(frame) > 0 {

@@ -19,6 +19,8 @@
 //	connect [NODE [NODE]]        connect the running nodes that should talk: all, those of one node, or a pair
 //	cut NODE [NODE]              break a node's connections, or one of them
 //	lead NODE                    make an origin node the leader
+//	isolate NODE                 cut an origin node from Raft: it learns nothing more, not even that it has been deposed
+//	stall FROM TO, resume FROM TO  stop carrying frames one way, without breaking the connection, and go on again
 //	publish                      publish the lines below as one version: "7=pear" writes a row, and "7" deletes it
 //	drop                         delete the whole table
 //	audit                        have the leader begin an audit

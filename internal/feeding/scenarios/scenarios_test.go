@@ -18,7 +18,7 @@ import (
 
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		c := &cluster{t: t, disks: map[string][]byte{}, served: map[string]map[uint64]row.Version{}}
+		c := &cluster{t: t, disks: map[string][]byte{}, served: map[string]map[uint64]row.Version{}, stalled: map[[2]string]bool{}}
 		defer func() {
 			for _, n := range c.nodes {
 				n.replica.Close()
@@ -66,6 +66,9 @@ var commands = map[string]func(*cluster, command){
 
 	"connect": func(c *cluster, given command) { c.connect(given.words) },
 	"cut":     func(c *cluster, given command) { c.cut(given.words) },
+	"isolate": func(c *cluster, given command) { c.node(given.words[0]).isolated = true },
+	"stall":   func(c *cluster, given command) { c.stalled[[2]string(given.words)] = true },
+	"resume":  func(c *cluster, given command) { delete(c.stalled, [2]string(given.words)) },
 	"drop":    func(c *cluster, _ command) { c.append(entry{drop: true}) },
 	"audit":   func(c *cluster, _ command) { c.node(c.leader).exporter.Copy(0).Audit() },
 }
@@ -105,7 +108,7 @@ func save(c *cluster, given command) {
 func lead(c *cluster, given command) {
 	c.leader = given.words[0]
 	for _, n := range c.nodes {
-		if n.exporter != nil {
+		if n.exporter != nil && !n.isolated {
 			n.exporter.Copy(0).SetLeading(n.Name == c.leader)
 		}
 	}

@@ -15,20 +15,23 @@
 // host still lacks, and is then caught up (feed.State). Along the way the relay sends Progress messages,
 // which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
-// The copy is restored as soon as either of these holds:
+// The copy is restored as soon as any of these holds:
 //
 //  1. It has caught up with every one of its relays, while that relay was itself restored.
 //     Whatever the host served came from one of them. This takes moments; see restore.go,
 //     which also allows for relays that have been added or removed.
-//  2. Its frontier is proved to cover all that was published before the start. This needs only
+//  2. It has caught up with one relay, after the origin had told that relay that it holds all that was ever sent
+//     into the region (feed/complete.go). This takes moments too, and is how a relay itself is
+//     restored as a rule. But it needs the origin, and a region that no other region feeds.
+//  3. Its frontier is proved to cover all that was published before the start. This needs only
 //     one relay, but also the origin; see [Copy.Observe]. A host that is left waiting for it asks for the
 //     missing rows ahead of their deadlines; see hostCopy.hurryIfBlocked.
 //
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
 //
-// The files restart_with_both_relays and restart_with_one_relay, in ../scenarios/testdata, show the two ways message
-// by message. old_disk shows what would go wrong without them.
+// The files restart_with_both_relays and restart_with_one_relay, in ../scenarios/testdata, show the first and the last message
+// by message, and restart_of_a_relay the second. old_disk shows what would go wrong without them.
 //
 // # Hosts and relays
 //

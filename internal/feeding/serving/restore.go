@@ -7,7 +7,8 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
-// HandleProgress notes the relays that the copy has caught up with. A relay counts only if it is restored
+// HandleProgress restores the copy if a relay says that it is complete (feed/complete.go).
+// Otherwise it notes the relays that the copy has caught up with. A relay counts only if it is restored
 // itself: one that has just come back with an old disk may lack rows that it once fed to this host.
 func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 	relay := in.Peer.Remote.Name
