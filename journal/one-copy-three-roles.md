@@ -26,6 +26,8 @@ Counted just after the split and the named states, with the fields of embedded s
 | `if` headers that change something, in `feeding` | 55 | 0 |
 | lines; of them comments | 4,119; 12% | 5,683; 14% |
 
+Sessions later took over the methods that handle their messages, 14 in all.
+
 The code grew by over a third. Some of that is the forwarding of blocks, which arrived in between. The rest is
 package comments, the interface's contracts, and statements that were unpacked.
 
