@@ -142,7 +142,7 @@ func TestDedicatedRelaysDivideThePartitionsAnewWhileTheyRun(t *testing.T) {
 	c.must(trainer.change(c.ctx, rowsInTable))
 	c.awaitEqual(trainer)
 	ranker := newRanker(c.reader("europe"), trainer)
-	c.inBackground(func() error { return ranker.step(c.ctx) })
+	defer c.inBackground(func() error { return ranker.step(c.ctx) })() // before the test's context ends
 	awaitTwo := func(message string) {
 		c.await(func() error {
 			for _, relay := range old {
