@@ -1,0 +1,49 @@
+# A restarted relay need not wait for its frontier
+
+## The problem
+
+A relay could be restored in one way only: its frontier had to pass its start. On a full link that takes a whole target, or about 3 minutes
+if it asks the origin to hurry, which holds back the region's hot rows. That did no harm while relays answered no lookups. Now two of a
+shard's hosts are relays, so every roll and every crash took a serving copy away for minutes.
+
+Most of that wait is for rows that were never sent to the region, and that nobody there can have served. What the relay needs is only what *was* sent.
+
+| option | verdict |
+|---|---|
+| Trust a mark that a clean stop leaves on disk | Unsafe: an old disk has one too. |
+| The sibling vouches for a relay that it saw stop | Unsafe: a life in between, which the sibling never saw, may have imported and served. Only the sender sees every life. |
+| Acknowledge each row to the sibling before serving it | Rows merge in place, so it needs a second store, and a relay could not serve while its sibling is down. Not built. |
+| Always hurry | It took 26 s of real time in the run below, and costs the region's mean. It stays as the fallback. |
+| The leader's feed proves that the receiver holds all that it has sent | Built first. It proves nothing until the frontier has passed the start of that leadership. In `chaos` a leadership lasts about 3.5 model minutes, so it would hardly ever apply. |
+| **The same, with a lease in the Raft log that carries the proof to the next leader** | Chosen: `feed/complete.go` and `exporter/lease.go`. |
+
+The price is that a session with a region waits for one note to be committed before its first row, and that promise 2 now rests on notes
+and on `SetLeading`, which had been hints. An origin without notes must keep one small record of its own for each change of session.
+It is switched off in a mesh, where no one sender knows all that a region was sent.
+
+## What it gained
+
+One run each, at 32 MB and speed 10, on 8 cores.
+
+| | before | after |
+|---|---|---|
+| `restart-behind-relay`, two regions: the relay is ready after (real seconds) | 25.7 | 5.8 |
+| `chaos`, two regions, 50 minutes: `late_share` (39.7% at `5d53c00`) | 32.8% | 31.4% and 33.2% |
+
+## What it did not gain, and why
+
+We expected it to bring `chaos` to its target. A build that logged each copy's state twice a second showed otherwise.
+
+- Early in a run, copies that are fresh but not restored are most of what is not ready. But with a fault every 1.5 real seconds, a change of importer
+  often falls beside a change of leader. The lease is then lost for some partition, and a node needs all twelve of its own.
+- From about the middle of a run, whole regions are past the bound. The links have no slack, and groups are without a leader or are comparing for much
+  of the time. With four regions, copies were past the bound or empty for 35% of their time, and fresh but not restored for 13%. No rule for restoring helps that.
+
+## How it is checked
+
+The simulation holds each restored copy to more than the promise: it must have all that *any* relay of its region had held before its start. 1,500 seeds pass.
+Checking only what a node had served itself caught three of nine planted bugs, and this check catches four. The scenario `deposed_leader` catches two more.
+Three survive: no fence for a spilled row, none for a promised frontier, and no test that the origin's mark is later than the relay's start.
+We believe that other rules cover the last two nearly always, and have kept all three.
+
+An absent row is answered with the frontier as its version. We nearly missed that the frontier itself must not go backward either.
