@@ -58,8 +58,26 @@ which `TCP_USER_TIMEOUT` does. Publishes then stall for about 24 real seconds, w
 `freshet status` asked the quickest node. If that was the one cut from its site, it called the two healthy ones down. It now prefers a node that reaches most others.
 And after a cut of two minutes, a node stayed "down" for as long again, since TCP had backed off. The same user timeout mends that.
 
+## Results
+
+`sick-origin` at 32 MB and speed 10, with one shard, on 8 cores: one run on direct links to two regions, and one in a mesh of three at 0.4 of the budget. Times are model seconds.
+
+| fault | rows failed at `5d53c00` | now | named after, direct; mesh | moves of a group |
+|---|---|---|---|---|
+| stutter | 1.6 million | 0 | 61; 60 | 2 |
+| large packets | 2.0 million | 0 | 41; 43 | 2 |
+| cut from its site | not run | 0 | 25; 21 | 1 |
+| slow card | not run | 0 | 24; 29 | 1 or 2 |
+| loss of 30% | not run | 0 | 54; 86 | 2 |
+| slow disk | not run | 0 | 41; 42 | 2 |
+
+The worst row was 641 s old on direct links and 723 s in the mesh. The baseline ran on a busy shared machine, on direct links only.
+`direct`, `lossy`, `leader-failover`, `slow-link` and `storm` named no origin node, in one small run each.
+
 ## Known limits
 
+- A sickness that probes cannot see is tried again and again. With the *relays'* large packets lost for 20 minutes, no row failed, but one group moved five times
+  and the node was still named 10 minutes after the heal. Both are over the limits of `sick-origin`, which does not have this fault. Probes that the relay echoes would mend it.
 - Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work. On a machine with no CPU to spare
   (a load of 180 on 8 cores), it was then found sick in its turn.
 - If all nodes that lead are sick on the same link, and no worse than each other, none is named.
