@@ -184,12 +184,12 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 	}
 }
 
-// hello returns what opens a feed connection: a knock, and then under TLS the same without it.
-func (c cluster) hello(claim replica.Identity, knock bool) []byte {
+// hello returns what opens a feed connection: a StartTLS hello, and then under TLS the same without it.
+func (c cluster) hello(claim replica.Identity, startTLS bool) []byte {
 	claim.Cluster = c.fingerprint()
 	body, err := json.Marshal(map[string]any{
 		"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Cluster": clusterid.Claim{ID: c.id()},
-		"Node": claim, "Knock": knock,
+		"Node": claim, "Knock": startTLS,
 	})
 	c.must(err)
 	return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)

@@ -28,6 +28,7 @@ One run each, at 32 MB and speed 10, on 8 cores.
 | | before | after |
 |---|---|---|
 | `restart-behind-relay`, two regions: the relay is ready after (real seconds) | 25.7 | 5.8 |
+| the same: `ready_after_s`, in model seconds after the host's restart | 227 | 22 |
 | `chaos`, two regions, 50 minutes: `late_share` (39.7% at `5d53c00`) | 32.8% | 31.4% and 33.2% |
 
 ## What it did not gain, and why

@@ -107,7 +107,11 @@ const (
 )
 
 // NoteComplete says that this copy is complete as of some time after the session began.
-func (s *Sender) NoteComplete() { s.completion = max(s.completion, senderComplete) }
+func (s *Sender) NoteComplete() {
+	if s.completion == senderIncomplete {
+		s.completion = senderComplete
+	}
+}
 
 // addCompleteness finishes a Progress.
 func (s *Sender) addCompleteness(progress *wire.Progress) {

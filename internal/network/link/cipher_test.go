@@ -59,9 +59,9 @@ func TestAClaimMustMatchItsCertificate(t *testing.T) {
 		calling, answering string // what the honest end logs
 	}{
 		"name":      {holding(root, trust.Relay, "eu", "c"), "test/relay/eu/c is not one for relay", "test/relay/eu/c is not one for relay"},
-		"site":      {holding(root, trust.Relay, "us", "b"), "it knocked as a node of", "test/relay/us/b is not one for relay"},
+		"site":      {holding(root, trust.Relay, "us", "b"), "it called as a node of", "test/relay/us/b is not one for relay"},
 		"role":      {holding(root, trust.Host, "eu", ""), "test/host/eu is not one for relay", "test/host/eu is not one for relay"},
-		"client":    {holding(root, trust.Operator, "", ""), "it knocked as a node of", "the certificate there is for test/operator"},
+		"client":    {holding(root, trust.Operator, "", ""), "it called as a node of", "the certificate there is for test/operator"},
 		"authority": {holding(t.TempDir(), trust.Relay, "eu", "b"), "refused a connection", "unknown authority"},
 		"no TLS":    {func(*end) {}, "this node uses TLS and it does not", "does not use TLS"},
 	} {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -30,7 +30,7 @@ func TestAWriteThatWaitsForItsReceiverHoldsNoCore(t *testing.T) {
 	}
 	defer receiver.Close()
 
-	pacer := chore.NewPacer(time.Minute)
+	pacer := background.NewPacer(time.Minute)
 	pacer.LookedUp(clock.Now() + time.Hour)
 	s := &socket{conn: conn.(*net.TCPConn), core: pacer.TakeCore()}
 	sent := make([]byte, 64<<20) // far more than the kernel buffers

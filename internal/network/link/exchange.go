@@ -5,7 +5,7 @@
 //	hello:  port.FeedByte, length (2 bytes, big-endian), JSON
 //	frame:  length (uvarint), bytes
 //
-// Under TLS the caller first knocks, in the clear, with a hello that has only its
+// Under TLS the caller first sends, in the clear, a StartTLS hello that has only its
 // site. Then comes the handshake, and all the rest is inside TLS.
 //
 // Between sites every byte, handshakes and hellos included, waits for a turn from package
@@ -26,7 +26,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
@@ -57,8 +57,8 @@ type peer interface {
 
 // Exchange holds all of a node's feed connections. It is safe for concurrent use.
 type Exchange struct {
-	// Chores, if set before Run, keeps the work of connections out of the way of lookups.
-	Chores *chore.Pacer
+	// Pacer, if set before Run, keeps the work of connections out of the way of lookups.
+	Pacer *background.Pacer
 
 	// Credentials, if set before Run, puts every connection under TLS.
 	Credentials *trust.Credentials
@@ -142,9 +142,9 @@ func (x *Exchange) Usage() (usage []Usage) {
 func (x *Exchange) TakeProgress() map[string][]budget.Progress {
 	bySite := map[string][]budget.Progress{}
 	x.throttle.with(func(time.Duration, *budget.Gate) {
-		for _, lane := range x.throttle.lanes {
-			if site := lane.remote.Site; site != "" {
-				bySite[site] = append(bySite[site], lane.flow.TakeProgress())
+		for _, permit := range x.throttle.permits {
+			if site := permit.remote.Site; site != "" {
+				bySite[site] = append(bySite[site], permit.flow.TakeProgress())
 			}
 		}
 	})

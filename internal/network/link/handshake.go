@@ -154,7 +154,7 @@ func (x *Exchange) introduce(s *socket, address string, own hello) error {
 	if x.Credentials == nil {
 		return s.dial(x.Dial, address, own)
 	}
-	if err := s.dial(x.Dial, address, own.knock()); err != nil {
+	if err := s.dial(x.Dial, address, own.startTLS()); err != nil {
 		return err
 	}
 	if err := s.secure(tls.Client, x.Credentials); err != nil {
@@ -195,14 +195,14 @@ func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	switch {
 	case x.Credentials == nil:
 		return first, x.reply(s, first)
-	case !first.Knock:
-		return first, cmp.Or(x.hello.knock().writeTo(s), errors.New("this node uses TLS and it does not; give --tls to every node, or to none"))
+	case !first.StartTLS:
+		return first, cmp.Or(x.hello.startTLS().writeTo(s), errors.New("this node uses TLS and it does not; give --tls to every node, or to none"))
 	}
 	if err := s.secure(tls.Server, x.Credentials); err != nil {
 		return first, err
 	}
 	if holder := s.cipher.holder; holder.Site != first.Node.Site {
-		return first, fmt.Errorf("it knocked as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
+		return first, fmt.Errorf("it called as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
 	}
 	caller, err = readHello(s.stream())
 	if err != nil {

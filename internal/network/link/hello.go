@@ -24,15 +24,15 @@ type hello struct {
 	Protocol int
 	Shape    partition.Shape
 	Node     replica.Identity
-	// Cluster is absent from a knock, and from releases without cluster ids.
+	// Cluster is absent from a StartTLS hello, and from releases without cluster ids.
 	Cluster *clusterid.Claim `json:",omitempty"`
-	// Knock says that its sender talks only under TLS, and tells nothing but its site.
-	Knock bool `json:",omitzero"`
+	// StartTLS says that its sender talks only under TLS, and tells nothing but its site.
+	StartTLS bool `json:"Knock,omitzero"`
 }
 
-// knock comes before a handshake, since the answer to that must already be charged to some site's link.
-func (h hello) knock() hello {
-	return hello{Protocol: h.Protocol, Node: replica.Identity{Site: h.Node.Site}, Knock: true}
+// startTLS comes before a handshake, since the answer to that must already be charged to some site's link.
+func (h hello) startTLS() hello {
+	return hello{Protocol: h.Protocol, Node: replica.Identity{Site: h.Node.Site}, StartTLS: true}
 }
 
 func (h hello) claim() clusterid.Claim {
@@ -79,7 +79,7 @@ func readHello(r io.Reader) (h hello, err error) {
 func (h hello) admit(other hello) error {
 	self, remote := h.Node, other.Node
 	switch {
-	case other.Knock:
+	case other.StartTLS:
 		return errors.New("it uses TLS and this node does not; give --tls to every node, or to none")
 	case other.Protocol != h.Protocol:
 		return fmt.Errorf("%q speaks feed protocol %d and this node speaks %d; run the same release on both", remote.Name, other.Protocol, h.Protocol)

@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -58,7 +58,7 @@ type session struct {
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
-	if socket.lane != nil {
+	if socket.permit != nil {
 		s.prober.wanted = &x.probing
 	}
 	unregister, err := x.register(keyOf(remote), s)
@@ -73,12 +73,12 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	x.log.Info("connected", "peer", remote.Name, "site", remote.Site)
 
 	socket.cipher.endGreeting()
-	if socket.lane != nil {
-		socket.lane.identify(remote, s.peer)
+	if socket.permit != nil {
+		socket.permit.identify(remote, s.peer)
 	}
 	var sender sync.WaitGroup
-	sender.Go(func() { socket.fail(s.send(x.Chores)) })
-	socket.fail(s.receive(x.Chores, remote))
+	sender.Go(func() { socket.fail(s.send(x.Pacer)) })
+	socket.fail(s.receive(x.Pacer, remote))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
 		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)
@@ -110,7 +110,7 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 }
 
 // receive takes in frames until the connection fails.
-func (s *session) receive(chores *chore.Pacer, remote replica.Identity) error {
+func (s *session) receive(pacer *background.Pacer, remote replica.Identity) error {
 	count := workersForCores()
 	if remote.Role == replica.Host {
 		count = 0 // a host sends few rows, and must not be able to keep more than one core busy
@@ -124,10 +124,10 @@ func (s *session) receive(chores *chore.Pacer, remote replica.Identity) error {
 		workers.frameRead(began, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
-		if s.socket.lane == nil && s.peer.ReceivedBulk() {
-			chores.Done(began)
+		if s.socket.permit == nil && s.peer.ReceivedBulk() {
+			pacer.Done(began)
 		} else {
-			chores.DoneWithoutRest(began)
+			pacer.DoneWithoutRest(began)
 		}
 		return err
 	})
@@ -159,7 +159,7 @@ func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
 }
 
 // send takes turns for as long as the peer has frames, and sleeps when it has none.
-func (s *session) send(chores *chore.Pacer) error {
+func (s *session) send(pacer *background.Pacer) error {
 	for {
 		turn, err := s.socket.awaitTurn(s.peer.Weight)
 		if err != nil {
@@ -167,8 +167,8 @@ func (s *session) send(chores *chore.Pacer) error {
 		}
 		// One block wakes a sender for each of a shard's hosts. If they all ran at once,
 		// a lookup would wait for the last of them. A turn of a budget cannot wait.
-		if s.socket.lane == nil {
-			s.socket.core = chores.TakeCore()
+		if s.socket.permit == nil {
+			s.socket.core = pacer.TakeCore()
 		}
 		more, err := s.use(turn)
 		s.socket.core.Release()

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -32,11 +32,11 @@ type socket struct {
 
 	conn    *net.TCPConn
 	outbox  bytes.Buffer  // bytes waiting for a turn
-	lane    *lane         // nil inside a site
+	permit  *permit       // nil inside a site
 	rest    time.Duration // before the next read
 	counted ownCounts
 	// core is held by the goroutine that writes, for as long as it need not wait.
-	core   chore.Core
+	core   background.Core
 	cipher *cipher // nil without TLS
 }
 
@@ -52,9 +52,9 @@ func newSocket(ctx context.Context) *socket {
 // meter puts the socket under the budget of the link to a site. It comes before
 // dial, or after attach.
 func (s *socket) meter(throttle *throttle, site string) (err error) {
-	s.lane, err = throttle.open(site)
+	s.permit, err = throttle.open(site)
 	if err == nil && s.conn != nil {
-		s.lane.connect(0)
+		s.permit.connect(0)
 		s.watch()
 	}
 	return err
@@ -66,11 +66,11 @@ func (s *socket) dial(open func(context.Context, string) (net.Conn, error), addr
 	if err := opening.writeTo(&s.outbox); err != nil {
 		return err
 	}
-	if s.lane != nil {
+	if s.permit != nil {
 		if _, err := s.awaitTurn(idle); err != nil {
 			return err
 		}
-		s.lane.connect(s.outbox.Len())
+		s.permit.connect(s.outbox.Len())
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
 	defer cancel()
@@ -81,7 +81,7 @@ func (s *socket) dial(open func(context.Context, string) (net.Conn, error), addr
 	if err := s.attach(conn.(*net.TCPConn)); err != nil {
 		return err
 	}
-	if s.lane != nil {
+	if s.permit != nil {
 		s.watch()
 	}
 	return s.flush(s.outbox.Len())
@@ -99,7 +99,7 @@ func (s *socket) attach(conn *net.TCPConn) error {
 // watch has the connection's counters charged to its budget from now on.
 func (s *socket) watch() {
 	tuneForDistance(s.conn)
-	s.lane.watch(func() budget.Counters {
+	s.permit.watch(func() budget.Counters {
 		if counters, ok := kernelCounters(s.conn); ok {
 			return counters
 		}
@@ -114,8 +114,8 @@ func (s *socket) interrupt() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
 // Close resets the connection. No read or write may be in progress.
 func (s *socket) Close() {
 	s.fail(nil)
-	if s.lane != nil {
-		s.lane.close()
+	if s.permit != nil {
+		s.permit.close()
 	}
 	if s.conn != nil {
 		_ = s.conn.Close() // nothing is left to deliver
@@ -134,8 +134,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
 	s.counted.read.Add(uint64(n))
 	s.counted.reads.Add(1)
-	if s.lane != nil {
-		s.rest = s.lane.read(n)
+	if s.permit != nil {
+		s.rest = s.permit.read(n)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = errSilent
@@ -166,11 +166,11 @@ func idle() int { return 0 }
 
 // awaitTurn waits until the socket may write. Call finishTurn after the writing.
 func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
-	if s.lane == nil {
+	if s.permit == nil {
 		return budget.Turn{Bytes: batch, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
 	}
 	select {
-	case turn := <-s.lane.ask(weight()):
+	case turn := <-s.permit.ask(weight()):
 		return turn, nil
 	case <-s.ctx.Done():
 		return budget.Turn{}, context.Cause(s.ctx)
@@ -178,8 +178,8 @@ func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
 }
 
 func (s *socket) finishTurn() {
-	if s.lane != nil {
-		s.lane.finish()
+	if s.permit != nil {
+		s.permit.finish()
 	}
 }
 
@@ -197,8 +197,9 @@ func (s *socket) flush(limit int) error {
 // write gives up the socket's core before it waits for a slow receiver, which must not hold up the others.
 func (s *socket) write(p []byte) (int, error) {
 	written := 0
-	if s.core != (chore.Core{}) {
-		if written = s.writeAtOnce(p); written == len(p) {
+	if s.core != (background.Core{}) {
+		written = s.writeAtOnce(p)
+		if written == len(p) {
 			return written, nil
 		}
 		s.core.Release()

@@ -12,15 +12,15 @@ import (
 
 // throttle drives a budget.Gate with the real clock and real sockets.
 type throttle struct {
-	opened chan struct{} // there may be a lane
+	opened chan struct{} // there may be a permit
 
-	mu    sync.Mutex
-	gate  *budget.Gate
-	lanes map[*budget.Flow]*lane
+	mu      sync.Mutex
+	gate    *budget.Gate
+	permits map[*budget.Flow]*permit
 }
 
-// lane is one socket's place in the throttle.
-type lane struct {
+// permit is one socket's place in the throttle.
+type permit struct {
 	throttle *throttle
 	flow     *budget.Flow
 	turns    chan budget.Turn       // holds the one turn that was asked for
@@ -31,7 +31,7 @@ type lane struct {
 }
 
 func newThrottle() *throttle {
-	return &throttle{opened: make(chan struct{}, 1), gate: budget.NewGate(clock.Now()), lanes: map[*budget.Flow]*lane{}}
+	return &throttle{opened: make(chan struct{}, 1), gate: budget.NewGate(clock.Now()), permits: map[*budget.Flow]*permit{}}
 }
 
 // with runs f under the lock. The clock is read there too, so the gate never sees it go back.
@@ -54,58 +54,58 @@ func (t *throttle) run(ctx context.Context) {
 }
 
 func (t *throttle) step(now time.Duration, _ *budget.Gate) {
-	for _, lane := range t.lanes {
-		lane.observe()
-		if lane.tell != nil {
-			lane.tell(lane.flow.Held())
+	for _, permit := range t.permits {
+		permit.observe()
+		if permit.tell != nil {
+			permit.tell(permit.flow.Held())
 		}
 	}
 	t.deal(now)
 }
 
 func (t *throttle) deal(now time.Duration) {
-	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) { t.lanes[flow].turns <- turn })
+	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) { t.permits[flow].turns <- turn })
 }
 
-func (t *throttle) open(site string) (*lane, error) {
+func (t *throttle) open(site string) (*permit, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	flow, err := t.gate.Open(site)
 	if err != nil {
 		return nil, err
 	}
-	t.lanes[flow] = &lane{throttle: t, flow: flow, turns: make(chan budget.Turn, 1)}
+	t.permits[flow] = &permit{throttle: t, flow: flow, turns: make(chan budget.Turn, 1)}
 	signal(t.opened)
-	return t.lanes[flow], nil
+	return t.permits[flow], nil
 }
 
 // observe reads the counters before the clock: bytes may be dated late, never early.
-func (l *lane) observe() {
+func (l *permit) observe() {
 	if l.counters != nil {
 		counters := l.counters()
 		l.flow.Observe(clock.Now(), counters)
 	}
 }
 
-func (l *lane) connect(opening int) {
+func (l *permit) connect(opening int) {
 	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now, opening) })
 }
 
-func (l *lane) watch(counters func() budget.Counters) {
+func (l *permit) watch(counters func() budget.Counters) {
 	l.throttle.with(func(time.Duration, *budget.Gate) {
 		l.counters = counters
 		l.observe()
 	})
 }
 
-func (l *lane) identify(remote replica.Identity, peer peer) {
+func (l *permit) identify(remote replica.Identity, peer peer) {
 	l.throttle.with(func(time.Duration, *budget.Gate) {
 		l.remote = remote
 		l.tell = peer.SetHeld
 	})
 }
 
-func (l *lane) ask(weight int) <-chan budget.Turn {
+func (l *permit) ask(weight int) <-chan budget.Turn {
 	l.throttle.with(func(now time.Duration, _ *budget.Gate) {
 		l.flow.Ask(weight)
 		l.throttle.deal(now)
@@ -113,24 +113,24 @@ func (l *lane) ask(weight int) <-chan budget.Turn {
 	return l.turns
 }
 
-// finish does not deal. A busy lane asks again at once, and must be in line by
-// then to get its weight's worth. What an idle lane returns keeps until the next step.
-func (l *lane) finish() {
+// finish does not deal. A busy permit asks again at once, and must be in line by
+// then to get its weight's worth. What an idle permit returns keeps until the next step.
+func (l *permit) finish() {
 	l.throttle.with(func(time.Duration, *budget.Gate) {
 		l.observe()
 		l.flow.Finish()
 	})
 }
 
-func (l *lane) read(bytes int) (wait time.Duration) {
+func (l *permit) read(bytes int) (wait time.Duration) {
 	l.throttle.with(func(now time.Duration, _ *budget.Gate) { wait = l.flow.Read(now, bytes) })
 	return wait
 }
 
-func (l *lane) close() {
+func (l *permit) close() {
 	l.throttle.with(func(time.Duration, *budget.Gate) {
 		l.observe()
 		l.flow.Close()
-		delete(l.throttle.lanes, l.flow)
+		delete(l.throttle.permits, l.flow)
 	})
 }

@@ -21,7 +21,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
@@ -163,7 +163,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 	if h.options.Shard.Count > partitions {
 		return nil, fmt.Errorf("--shard: the cluster's %d partitions cannot make %d shards: use at most %[1]d", partitions, h.options.Shard.Count)
 	}
-	holds, chores := h.options.Shard.Partitions(partitions), chore.NewPacer(cluster.Target.AsDuration())
+	holds, pacer := h.options.Shard.Partitions(partitions), background.NewPacer(cluster.Target.AsDuration())
 	holders := config.DescribedMembership(cluster).Relays.Holders(partition.Shape{Partitions: partitions, Groups: groups})
 	node, err := regional.Open(regional.Options{
 		Replica: serving.NewHost(serving.HostOptions{
@@ -189,13 +189,13 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 		},
 		Saving: regional.SaveAtStop,
 		Port:   h.port,
-		Chores: chores,
+		Pacer:  pacer,
 	})
 	if err != nil {
 		return nil, err
 	}
 	h.node.Store(node)
-	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Chores: chores, Described: describedTables(cluster)})
+	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Pacer: pacer, Described: describedTables(cluster)})
 	return node, nil
 }
 

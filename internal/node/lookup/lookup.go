@@ -20,7 +20,7 @@ func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	start := clock.Now()
 	response, err := s.lookup(ctx, request)
 	if err == nil {
-		s.rows.Load().Chores.LookedUp(start)
+		s.rows.Load().Pacer.LookedUp(start)
 	}
 	s.metrics.record(len(request.Ids), clock.Now()-start, err)
 	return response, err

@@ -11,7 +11,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
@@ -65,8 +65,8 @@ type Source struct {
 	// Node must hold every partition of the shard, for as long as the service runs.
 	Node       *regional.Node
 	Partitions int
-	// Chores is told of each lookup, so that the node's other work can make way.
-	Chores *chore.Pacer
+	// Pacer is told of each lookup, so that the node's other work can make way.
+	Pacer *background.Pacer
 	// Described, if not nil, stands in until a catalog has come with the rows.
 	Described *catalog.Catalog
 }

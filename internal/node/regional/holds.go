@@ -36,7 +36,7 @@ func (n *Node) adjustCopies(added func(partition.ID)) {
 // beginSaving is for a copy that is added while the node runs. Its feeds may have begun, so no file is loaded into it.
 func (n *Node) beginSaving(p partition.ID) {
 	n.log.Info("holding another partition", "partition", p)
-	n.Cache.Add(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
+	n.Cache.Add(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Pacer})
 }
 
 // held lists the partitions of which the node has a copy.

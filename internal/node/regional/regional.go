@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/internal/feeding/serving"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
@@ -40,8 +40,8 @@ type Options struct {
 	Owner  disk.Identity
 	Saving Saving
 	Port   *port.Port
-	// Chores paces feeds and checkpoints. It is nil on a relay that does not serve, which has no lookups to spare.
-	Chores *chore.Pacer
+	// Pacer paces feeds and checkpoints. It is nil on a relay that does not serve, which has no lookups to spare.
+	Pacer *background.Pacer
 }
 
 // Node is a relay or host, apart from its services and its choice of peers.
@@ -71,7 +71,7 @@ func Open(options Options) (*Node, error) {
 	}
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica.Node, options.Replica.Options().Self, shape, log)
-	n.Exchange.Chores, n.Exchange.Credentials = options.Chores, options.Port.Credentials()
+	n.Exchange.Pacer, n.Exchange.Credentials = options.Pacer, options.Port.Credentials()
 	n.Cluster = idcheck.New(options.Replica.Options().Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
 		cache.SetClusterID(id)
 		return nil // the cache writes no rows until it has written the id
@@ -114,7 +114,8 @@ func (n *Node) Ready() error {
 // Run loads the checkpoints, and only then connects, so that peers send no
 // more than the disk lacks. When ctx ends it disconnects and saves what has changed.
 func (n *Node) Run(ctx context.Context) error {
-	if n.load(ctx); ctx.Err() != nil {
+	n.load(ctx)
+	if ctx.Err() != nil {
 		return nil
 	}
 	tasks, ctx := errgroup.WithContext(ctx)

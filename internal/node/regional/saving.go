@@ -39,7 +39,7 @@ func (n *Node) load(ctx context.Context) {
 	for _, p := range n.held() {
 		loads.Go(func() error {
 			if ctx.Err() == nil {
-				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Chores})
+				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Pacer})
 			}
 			return ctx.Err()
 		})

@@ -20,7 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
-	"github.com/larkfeed/freshet/internal/machine/chore"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -64,9 +64,9 @@ type relay struct {
 	disk     *diskWatch
 	plan     atomic.Pointer[route.Plan]
 	others   *otherHosts
-	// lookups and chores are nil unless the relay serves.
+	// lookups and pacer are nil unless the relay serves.
 	lookups *lookup.Service
-	chores  *chore.Pacer
+	pacer   *background.Pacer
 }
 
 // Run runs a relay until ctx ends, and returns nil after a clean stop.
@@ -93,7 +93,8 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log)); err != nil {
+	r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log))
+	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	r.catalog = catalogCache{node: r.node.Replica.Node, folder: folder, label: r.catalogLabel, log: options.Log}
@@ -116,7 +117,7 @@ func (r *relay) listen(options Options) (*port.Port, error) {
 		return nil, err
 	}
 	r.lookups = lookup.New(r.self.Shard, func() error { return errStarting })
-	r.chores = chore.NewPacer(r.watcher.Current().Staleness.Target)
+	r.pacer = background.NewPacer(r.watcher.Current().Staleness.Target)
 	return port.Listen(address, options.Security, r.lookups.ServerOptions()...)
 }
 
@@ -128,7 +129,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	var serving *status.Serving
 	if r.lookups != nil {
 		r.lookups.Register(listener, r.self.Name)
-		r.lookups.Open(lookup.Source{Node: r.node, Partitions: cluster.Partitions, Chores: r.chores})
+		r.lookups.Open(lookup.Source{Node: r.node, Partitions: cluster.Partitions, Pacer: r.pacer})
 		serving = &status.Serving{Shard: r.self.Shard, Ready: r.lookups.Ready}
 	}
 	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), cluster.Partitions, serving)
@@ -218,8 +219,8 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Owner: disk.Identity{
 			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
 		},
-		Port:   listener,
-		Chores: r.chores,
+		Port:  listener,
+		Pacer: r.pacer,
 	}
 }
 

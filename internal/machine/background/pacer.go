@@ -1,11 +1,11 @@
-// Package chore keeps a host's other work, which is catching up, comparing rows
+// Package background keeps a host's other work, which is catching up, comparing rows
 // and saving them, out of the way of its lookups.
 //
 // Neither Go nor the kernel knows that a lookup is more urgent. A thread that
 // never sleeps holds its core for milliseconds while a lookup waits behind it,
 // and Go does not look at the network while it has something else to run.
-// So chores come in small pieces, and rest between time slices while lookups arrive.
-package chore
+// So background tasks come in small pieces, and rest between time slices while lookups arrive.
+package background
 
 import (
 	"runtime"
@@ -20,23 +20,23 @@ const (
 	// A time slice is shorter than a lookup, and a rest is the shortest sleep that Go's timers give.
 	timeSlice = 150 * time.Microsecond
 	rest      = time.Millisecond
-	// A host must keep up, whatever its lookups think of it. So while the chores do not run out, time slices
+	// A host must keep up, whatever its lookups think of it. So while the background tasks do not run out, time slices
 	// double so many times in a staleness target. They shrink by degrees too: if one idle moment
 	// undid the growth, a host under steady load would fall behind again each time that it caught up.
 	doublingsPerTarget = 60
 	halvingsPerTarget  = 120
 	mostDoublings      = 7
-	// idleAfter is how long after a lookup chores go back to full speed.
+	// idleAfter is how long after a lookup background tasks go back to full speed.
 	idleAfter = 100 * time.Millisecond
 )
 
-// Pacer paces all the chores of one host. It is safe for concurrent use, and a nil Pacer holds nothing back.
+// Pacer paces all the background tasks of one host. It is safe for concurrent use, and a nil Pacer holds nothing back.
 type Pacer struct {
 	lookedUp atomic.Int64 // when, by clock.Now
 	// unrested is the time that DoneWithoutRest has counted since the last piece of other work.
 	unrested atomic.Int64
 
-	mu    sync.Mutex // held through a rest, so that all chores share it
+	mu    sync.Mutex // held through a rest, so that all tasks share it
 	shift shift
 
 	// cores has an element for each core that is taken; see TakeCore.
@@ -94,7 +94,7 @@ func (p *Pacer) Done(began time.Duration) {
 }
 
 // DoneWithoutRest follows a piece of work that must not be delayed. It counts
-// towards the stint, or a host that is busy with such work would seem to have time to spare.
+// towards the time slice, or a host that is busy with such work would seem to have time to spare.
 func (p *Pacer) DoneWithoutRest(began time.Duration) {
 	if p != nil {
 		p.unrested.Add(int64(clock.Now() - began))

@@ -1,4 +1,4 @@
-package chore
+package background
 
 import (
 	"testing"
@@ -21,13 +21,13 @@ func play(s *shift, now *time.Duration, length, gap time.Duration) float64 {
 	return worked.Seconds()
 }
 
-func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
+func TestBackgroundTasksYieldAtFirstButAreNeverStarved(t *testing.T) {
 	s, now := &shift{target: 10 * time.Minute}, time.Hour
 	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
-		t.Errorf("a burst of chores takes %.2f of the time", share)
+		t.Errorf("a burst of pacer takes %.2f of the time", share)
 	}
 	if share := play(s, &now, 2*time.Minute, 0); share < 0.6 {
-		t.Errorf("chores that never run out get only %.2f of the time", share)
+		t.Errorf("pacer that never run out get only %.2f of the time", share)
 	}
 	play(s, &now, 2*time.Minute, time.Millisecond)
 	if share := play(s, &now, 5*time.Second, 0); share > 0.15 {
@@ -35,7 +35,7 @@ func TestChoresYieldAtFirstButAreNeverStarved(t *testing.T) {
 	}
 }
 
-func TestSteadyChoresDoNotFallBehindAgainAndAgain(t *testing.T) {
+func TestSteadyBackgroundTasksDoNotFallBehindAgainAndAgain(t *testing.T) {
 	const piece, every = 60 * time.Microsecond, 100 * time.Microsecond
 	for _, target := range []time.Duration{10 * time.Minute, 10 * time.Second} {
 		s := &shift{target: target}
@@ -46,7 +46,7 @@ func TestSteadyChoresDoNotFallBehindAgainAndAgain(t *testing.T) {
 				s.rested = now
 			}
 			if behind := now - due; behind > target/20 || now > target/2 && behind > target/200 {
-				t.Fatalf("with a target of %v, chores are %v behind after %v", target, behind, now)
+				t.Fatalf("with a target of %v, pacer are %v behind after %v", target, behind, now)
 			}
 		}
 	}
