@@ -49,7 +49,7 @@ func (w *world) outage() time.Duration {
 }
 
 func (w *world) crash(n *node) {
-	if n.running() && n.Role == replica.Host {
+	if n.running() && n.Role != replica.Origin {
 		w.serveAll(n)
 	}
 	w.stop(n)
@@ -70,7 +70,7 @@ func (w *world) pause(n *node) {
 	w.logf("%s pauses", n.Name)
 	n.paused = true
 	w.after(w.outage(), func() {
-		if n.paused = false; n.running() && n.Role == replica.Host {
+		if n.paused = false; n.running() && n.Role != replica.Origin {
 			w.serveAll(n) // before its first tick
 		}
 	})

@@ -97,9 +97,7 @@ func (w *world) check() {
 		for range 4 {
 			h := pick(w.random, w.rows...)
 			w.checkHeld(n, h, copies[h.partition].Frontier)
-			if n.Role == replica.Host {
-				w.checkServed(n, h)
-			}
+			w.checkAnswer(n, h)
 		}
 	}
 }
@@ -160,6 +158,23 @@ func (w *world) checkServed(n *node, h *history) {
 		return
 	}
 	w.answers++
+	w.checkPromises(n, h)
+}
+
+// checkAnswer looks a row up on a host. A relay serves too, and is held to what it would answer.
+// It is sent no lookup, since that would count as demand for the row.
+func (w *world) checkAnswer(n *node, h *history) {
+	switch {
+	case n.Role == replica.Host:
+		w.checkServed(n, h)
+	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
+	case n.Role == replica.Relay && n.serving.Copy(h.partition).Ready(w.clock(n)) == nil:
+		w.checkPromises(n, h)
+	}
+}
+
+// checkPromises takes the row that a node holds for its answer.
+func (w *world) checkPromises(n *node, h *history) {
 	held, position := w.read(n, h)
 	if held.Version < h.served[n] {
 		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
@@ -170,10 +185,10 @@ func (w *world) checkServed(n *node, h *history) {
 	}
 }
 
-// serveAll has a host answer for every row, so that any step back will show.
+// serveAll has a host or a relay answer for every row, so that any step back will show.
 func (w *world) serveAll(n *node) {
 	for _, h := range w.rows {
-		w.checkServed(n, h)
+		w.checkAnswer(n, h)
 	}
 }
 
