@@ -16,8 +16,8 @@ func TestAFullDiskIsReportedAndStopsNothing(t *testing.T) {
 	plan := smallest()
 	plan.Settings += "\nstaleness: {target: 20s, bound: 10m}" // a failed checkpoint is tried again after 2 s
 	c := start(t, plan)
-	relay := c.Relays["europe"][0]
-	victims := []*local.Process{relay, c.Hosts[0]}
+	relay, host := c.Relays["europe"][0], c.Hosts[0]
+	victims := []*local.Process{relay, host}
 	for _, victim := range victims {
 		c.must(victim.Stop())
 		if err := syscall.Mount("tmpfs", victim.Data, "tmpfs", 0, "size=4k"); err != nil {
@@ -55,6 +55,14 @@ func TestAFullDiskIsReportedAndStopsNothing(t *testing.T) {
 		})
 	}
 	stopRanking()
+
+	// A host writes its rows as it stops, so that is when they must find too little room.
+	c.must(syscall.Mount("tmpfs", host.Data, "tmpfs", syscall.MS_REMOUNT, "size=64k"))
+	logged := strings.Count(host.Log(1000), "cannot write a checkpoint")
+	c.must(host.Stop())
+	if strings.Count(host.Log(1000), "cannot write a checkpoint") == logged {
+		t.Errorf("%s has not tried a checkpoint on a full disk", host.Name)
+	}
 	for _, victim := range victims {
 		victim.Kill()
 		c.must(victim.Start())

@@ -11,7 +11,17 @@ import (
 
 // The order and the waiting are those that operators are told to keep.
 func TestARollingRestartUnderLoadFailsNoCall(t *testing.T) {
+	testRollingRestart(t, smallest())
+}
+
+// Here no relay answers in a host's place, so rankers must find the first host again before the second stops.
+func TestARollingRestartWithDedicatedRelaysFailsNoCall(t *testing.T) {
 	plan := smallest()
+	plan.Dedicated = true
+	testRollingRestart(t, plan)
+}
+
+func testRollingRestart(t *testing.T, plan local.Plan) {
 	plan.Copies, plan.Budget = 2, tightBudget // which even a slow machine can outrun
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
