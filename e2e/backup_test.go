@@ -71,7 +71,7 @@ func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
 	if output, err := c.command("verify"); err == nil {
 		t.Errorf("verify finds nothing wrong:\n%s", output)
 	}
-	c.awaitEqual(trainer)
+	c.awaitEqualOn(trainer, c.Hosts)
 }
 
 // hundredUsers are enough to have some in every partition.
@@ -146,5 +146,5 @@ func TestAHostKeepsTheLastCopyWhileARestoredOriginIsIdle(t *testing.T) {
 
 	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
-	c.awaitEqual(trainer)
+	c.awaitEqualOn(trainer, c.Hosts)
 }

@@ -69,7 +69,9 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 		{"flipped bits on both relays", []*local.Process{host, relays[0], relays[1]}, eachFile(flipABit), true},
 	} {
 		t.Log(fault.name)
-		c.awaitAnswers(witness, host)
+		for _, victim := range fault.victims {
+			c.awaitAnswers(witness, victim)
+		}
 		crossed, published := c.crossed(), trainer.bytes
 		for _, victim := range fault.victims {
 			c.must(errors.Join(victim.Stop(), fault.damage(victim.Data, backups[victim])))
@@ -79,8 +81,8 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 			c.must(victim.Start())
 		}
 		c.must(trainer.step(c.ctx))
-		c.awaitAnswers(witness, host)
 		for _, victim := range fault.victims {
+			c.awaitAnswers(witness, victim)
 			c.awaitReadyz(victim)
 			if discarded := c.metric(victim, "freshet_checkpoint_discarded_total"); (discarded > 0) != fault.detected {
 				t.Errorf("%s discarded %v files", victim.Name, discarded)

@@ -121,6 +121,6 @@ func TestOneRegionsRelayCannotStopAnother(t *testing.T) {
 	trainer := newTrainer(c.publisher("trainer"))
 	for range 5 {
 		c.must(trainer.step(c.ctx))
-		c.awaitEqual(trainer)
+		c.awaitEqualOn(trainer, append(c.Serving("europe"), c.Relays["asia"][0], c.Hosts[1]))
 	}
 }

@@ -177,10 +177,12 @@ func (t *trainer) checkHost(ctx context.Context, address string, as grpc.DialOpt
 	return nil
 }
 
-// awaitEqual waits until every plain host is bit-equal to a trainer that has stopped.
+// awaitEqual waits until every node that serves, relays included, is bit-equal to a trainer that has stopped.
 func (c cluster) awaitEqual(t *trainer) {
 	c.t.Helper()
-	c.awaitEqualOn(t, c.Hosts)
+	for region := range c.Relays {
+		c.awaitEqualOn(t, c.Serving(region))
+	}
 }
 
 func (c cluster) awaitEqualOn(t *trainer, nodes []*local.Process) {

@@ -98,8 +98,10 @@ func TestNothingIsAnsweredOnceTheBoundHasPassed(t *testing.T) {
 	c := start(t, plan)
 	c.must(newTrainer(c.publisher("trainer")).step(c.ctx))
 	running, paused, watched := c.prober(c.Hosts[0]), c.prober(c.Hosts[1]), c.prober(c.Hosts[2])
-	running.awaitAnswers()
-	paused.awaitAnswers()
+	relays := []prober{c.prober(c.Relays["europe"][0]), c.prober(c.Relays["europe"][1])}
+	for _, node := range append(relays, running, paused) {
+		node.awaitAnswers()
+	}
 	watch, err := watched.health.Watch(c.ctx, &grpc_health_v1.HealthCheckRequest{})
 	c.must(err)
 	awaitWatch := func(want grpc_health_v1.HealthCheckResponse_ServingStatus) {
@@ -118,10 +120,8 @@ func TestNothingIsAnsweredOnceTheBoundHasPassed(t *testing.T) {
 	running.checkRefuses("a bound after the origin lost its quorum")
 	c.must(paused.process.Signal(syscall.SIGCONT))
 	paused.checkRefuses("on waking from a pause")
-	for _, relay := range c.Relays["europe"] {
-		if code, _ := c.get("", relay.Address, "/readyz"); code == http.StatusOK {
-			t.Errorf("%s says that it is ready", relay.Name)
-		}
+	for _, relay := range relays {
+		relay.checkRefuses("a bound after the origin lost its quorum")
 	}
 	awaitWatch(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	for _, node := range slices.Concat(c.Origins[2:], c.Relays["europe"], c.Hosts) {
@@ -144,7 +144,7 @@ func TestARestartedHostRefusesWhileItCouldGoBackward(t *testing.T) {
 	c.must(behind.Signal(syscall.SIGSTOP))
 	for range 2 { // the first step may yet reach the paused relay, through its sockets
 		c.must(trainer.step(c.ctx))
-		c.awaitEqual(trainer)
+		c.awaitEqualOn(trainer, []*local.Process{ahead, host})
 	}
 
 	c.SetCut("europe", c.Origins, true)
@@ -160,8 +160,10 @@ func TestARestartedHostRefusesWhileItCouldGoBackward(t *testing.T) {
 			}
 			return nil
 		})
+		struck := c.prober(node) // the relay serves too, and has served the newer rows
 		for range 20 {
 			prober.checkRefuses(when)
+			struck.checkRefuses(when)
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
