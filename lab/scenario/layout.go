@@ -140,22 +140,13 @@ func (s Setting) checkCopies(faulty bool) error {
 }
 
 // Shape returns the cluster's numbers of Raft groups and of partitions. Every origin node must lead a group.
-// On direct links and with up to six origin nodes, they are Freshet's defaults.
-//
-// Between regions, each relay has an equal part of each link, and a partition travels whole. So the partitions must
-// divide evenly among the relays and the regions, or some parts carry twice as much as others.
+// With up to six origin nodes, they are Freshet's defaults.
 func (s Setting) Shape() (groups, partitions int) {
 	groups = max(s.Origins, 6)
 	if s.Partitions > 0 {
 		return groups, s.Partitions
 	}
-	partitions = 4 * groups
-	if s.Topology != Direct && !s.DedicatedRelays {
-		for partitions%(relaysOfShard*s.Shards*s.Regions) != 0 {
-			partitions += 4 * groups
-		}
-	}
-	return groups, partitions
+	return groups, 4 * groups
 }
 
 // Links lists both directions of every link.
