@@ -16,7 +16,7 @@ import (
 // Go's monotonic clock it runs on while the machine is suspended.
 func Now() time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(source, &reading); err != nil {
+	if err := read(&reading); err != nil {
 		panic("clock: " + err.Error()) // without a clock no answer can be proved fresh
 	}
 	return time.Duration(reading.Nano())

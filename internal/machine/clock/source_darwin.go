@@ -4,3 +4,5 @@ import "golang.org/x/sys/unix"
 
 // On macOS this clock includes sleep.
 const source = unix.CLOCK_MONOTONIC_RAW
+
+func read(reading *unix.Timespec) error { return unix.ClockGettime(source, reading) }

@@ -32,7 +32,11 @@ func TestAWriteThatWaitsForItsReceiverHoldsNoCore(t *testing.T) {
 
 	pacer := background.NewPacer(time.Minute)
 	pacer.LookedUp(clock.Now() + time.Hour)
-	s := &socket{conn: conn.(*net.TCPConn), core: pacer.TakeCore()}
+	s := newSocket(t.Context())
+	if err := s.attach(conn.(*net.TCPConn)); err != nil {
+		t.Fatal(err)
+	}
+	s.core = pacer.TakeCore()
 	sent := make([]byte, 64<<20) // far more than the kernel buffers
 	_, _ = rand.Read(sent)
 	go func() { _, _ = s.write(sent) }()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"os"
@@ -31,9 +32,10 @@ type socket struct {
 	fail context.CancelCauseFunc // ends every read, write and wait
 
 	conn    *net.TCPConn
-	outbox  bytes.Buffer  // bytes waiting for a turn
-	permit  *permit       // nil inside a site
-	rest    time.Duration // before the next read
+	raw     syscall.RawConn // of conn
+	outbox  bytes.Buffer    // bytes waiting for a turn
+	permit  *permit         // nil inside a site
+	rest    time.Duration   // before the next read
 	counted ownCounts
 	// core is held by the goroutine that writes, for as long as it need not wait.
 	core   background.Core
@@ -90,6 +92,11 @@ func (s *socket) dial(open func(context.Context, string) (net.Conn, error), addr
 func (s *socket) attach(conn *net.TCPConn) error {
 	s.conn = conn
 	context.AfterFunc(s.ctx, s.interrupt)
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	s.raw = raw
 	limitUnsent(conn)
 	// A socket that lingers goes on retransmitting when nobody is counting.
 	// Set now, this also holds if the process is killed.
@@ -131,7 +138,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(silence)), context.Cause(s.ctx)); err != nil {
 		return 0, err
 	}
-	n, err := s.conn.Read(p)
+	n, err := s.read(p)
 	s.counted.read.Add(uint64(n))
 	s.counted.reads.Add(1)
 	if s.permit != nil {
@@ -141,6 +148,28 @@ func (s *socket) Read(p []byte) (int, error) {
 		err = errSilent
 	}
 	return n, err
+}
+
+// read is conn.Read, by way of readNow.
+func (s *socket) read(p []byte) (int, error) {
+	var n int
+	var failure error
+	err := s.raw.Read(func(descriptor uintptr) (done bool) {
+		n, failure = readNow(descriptor, p)
+		for failure == syscall.EINTR {
+			n, failure = readNow(descriptor, p)
+		}
+		return failure != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case failure != nil:
+		return 0, os.NewSyscallError("read", failure)
+	case n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
 }
 
 // Write sends p, in as many turns as that takes. It is for handshakes, and gives up after a silence.
@@ -196,27 +225,22 @@ func (s *socket) flush(limit int) error {
 
 // write gives up the socket's core before it waits for a slow receiver, which must not hold up the others.
 func (s *socket) write(p []byte) (int, error) {
-	written := 0
-	if s.core != (background.Core{}) {
-		written = s.writeAtOnce(p)
-		if written == len(p) {
-			return written, nil
-		}
-		s.core.Release()
+	written := s.writeAtOnce(p)
+	if written == len(p) {
+		return written, nil
 	}
+	s.core.Release()
 	n, err := s.conn.Write(p[written:])
 	return written + n, err
 }
 
 // writeAtOnce writes what the kernel has room for. It leaves any error for the next write to find.
 func (s *socket) writeAtOnce(p []byte) (written int) {
-	if raw, err := s.conn.SyscallConn(); err == nil {
-		_ = raw.Write(func(descriptor uintptr) bool {
-			written, _ = syscall.Write(int(descriptor), p)
-			return true
-		})
-	}
-	return max(written, 0)
+	_ = s.raw.Write(func(descriptor uintptr) (done bool) {
+		written, _ = writeNow(descriptor, p)
+		return true
+	})
+	return written
 }
 
 // estimate stands in for the kernel's counters where there are none. It assumes

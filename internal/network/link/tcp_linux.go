@@ -40,11 +40,8 @@ func tuneForDistance(conn *net.TCPConn) {
 
 // kernelCounters reads TCP_INFO. Some sandboxes answer it without counting anything.
 func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
-	var info *unix.TCPInfo
-	ok := control(conn, func(fd int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
+	info := new(unix.TCPInfo)
+	ok := control(conn, func(fd int) error { return readTCPInfo(fd, info) })
 	if !ok || info.Segs_in == 0 {
 		return budget.Counters{}, false
 	}
