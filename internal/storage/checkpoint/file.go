@@ -29,8 +29,10 @@ const (
 	lengthBytes   = 4
 	checksumBytes = 8
 	maxPayload    = 256 << 10
-	// writtenPayload is less, since a write keeps a core from lookups for as long as it lasts.
-	writtenPayload = 64 << 10
+	// A written chunk is smaller, since a write keeps a core from lookups for as long as it lasts. Each ends
+	// at a multiple of writtenChunk in the file, so that the kernel can cache it as one large page.
+	writtenChunk   = 64 << 10
+	writtenPayload = writtenChunk - lengthBytes - checksumBytes
 )
 
 // Write replaces the file name by what save writes, durably. After an error or
@@ -45,7 +47,7 @@ func Encode(file io.Writer, label string, save func(io.Writer) error) error {
 	if _, err := io.WriteString(file, header); err != nil {
 		return err
 	}
-	w := &writer{file: file, chain: xxh3.HashString(label), chunk: make([]byte, lengthBytes)}
+	w := &writer{file: file, chain: xxh3.HashString(label), chunk: make([]byte, lengthBytes), room: writtenPayload - len(header)}
 	if err := save(w); err != nil {
 		return err
 	}
@@ -89,17 +91,21 @@ type writer struct {
 	chain uint64
 	// chunk is room for a length, then the payload so far.
 	chunk []byte
-	err   error
+	// room is how much more payload the chunk will take.
+	room int
+	err  error
 }
 
 func (w *writer) Write(p []byte) (int, error) {
 	written := 0
 	for written < len(p) && w.err == nil {
-		n := min(len(p)-written, lengthBytes+writtenPayload-len(w.chunk))
+		n := min(len(p)-written, w.room)
 		w.chunk = append(w.chunk, p[written:written+n]...)
 		written += n
-		if len(w.chunk) == lengthBytes+writtenPayload {
+		w.room -= n
+		if w.room == 0 {
 			w.flush()
+			w.room = writtenPayload
 		}
 	}
 	return written, w.err

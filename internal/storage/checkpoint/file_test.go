@@ -55,7 +55,8 @@ func readRaw(raw []byte) ([]byte, error) {
 }
 
 func TestFilesOfAnySizeComeBack(t *testing.T) {
-	for _, size := range []int{0, 1, writtenPayload - 1, writtenPayload, 2*writtenPayload + 1} {
+	const first = writtenPayload - len(header)
+	for _, size := range []int{0, 1, first - 1, first, first + writtenPayload, first + writtenPayload + 1} {
 		want := noise(1, size)
 		folder := folderWith(t, want)
 		if got, err := readAll(folder, "label"); err != nil || !bytes.Equal(got, want) {
@@ -86,7 +87,7 @@ func TestDamageIsNeverHandedOut(t *testing.T) {
 
 	large := noise(1, 2*writtenPayload)
 	raw, other := rawBytes(folderWith(t, large)), rawBytes(folderWith(t, noise(2, 2*writtenPayload)))
-	second := len(header) + lengthBytes + writtenPayload + checksumBytes
+	second := writtenChunk
 	expectDamage(raw[:second], large)
 	expectDamage(append(raw[:second:second], other[second:]...), large)
 }
