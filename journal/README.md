@@ -78,6 +78,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
 - [Receiving a row was mostly waiting for the index](receiving-a-row.md)
+- [A tenth of a row's CPU was Go's monitor thread](waking-up.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
