@@ -29,6 +29,7 @@ One run each, at 32 MB and speed 10, on 8 cores.
 |---|---|---|
 | `restart-behind-relay`, two regions: the relay is ready after (real seconds) | 25.7 | 5.8 |
 | the same: `ready_after_s`, in model seconds after the host's restart | 227 | 22 |
+| `relay-failover`, two regions: `ready_after_s` | 295 | 76 |
 | `chaos`, two regions, 50 minutes: `late_share` (39.7% at `5d53c00`) | 32.8% | 31.4% and 33.2% |
 
 ## What it did not gain, and why
@@ -39,6 +40,18 @@ We expected it to bring `chaos` to its target. A build that logged each copy's s
   often falls beside a change of leader. The lease is then lost for some partition, and a node needs all twelve of its own.
 - From about the middle of a run, whole regions are past the bound. The links have no slack, and groups are without a leader or are comparing for much
   of the time. With four regions, copies were past the bound or empty for 35% of their time, and fresh but not restored for 13%. No rule for restoring helps that.
+
+So `chaos` misses its target, and with four regions it was worse than before. These are single runs of 50 minutes at 32 MB, with one seed. The seed draws other
+faults for another set of nodes, so only the first two rows had the same ones. In the four runs for which we looked, links stood idle for 35 to 38% of the time.
+
+| four regions | `late_share` |
+|---|---|
+| `5d53c00` | 17% |
+| now, with dedicated relays | 23% |
+| relays that serve, before this change; after it | 48%; 47% |
+| the same, with the origin always hurrying (not kept) | 42% |
+
+We do not know how much of the difference is the draw, the layout or the code.
 
 ## How it is checked
 
