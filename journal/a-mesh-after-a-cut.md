@@ -30,6 +30,12 @@ Europe is now as fresh as before about 7 minutes after the heal, with no partiti
 **What we gave up.** An old frontier also evened out a plan that was merely unbalanced, such as two stand-ins on one sender's share. That now waits until the partition stalls.
 `uneven-mesh` was no worse for it.
 
+## A neighbour that only ever says hello
+
+An audit dropped one relay's large packets towards another region. That region refused until the fault ended. Its connection stalled, broke after 4 s, and offered the partitions again at once.
+So the offer was never gone for long enough to be replaced, and no comparison ended, which a diversion waits for. A neighbour that is both flapping and congested is now left even while it is in use.
+In the same test no lookup failed, and the stalest row was 29 s old against a bound of 40.
+
 ## Shares that do not divide
 
 `uneven-mesh` failed once on the way, and we suspected this change. The cause was the new layout. With two relays for each of two shards, a region's 6 partitions from the origin

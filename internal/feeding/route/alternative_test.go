@@ -122,3 +122,16 @@ func TestAPartitionDoesNotGoBackToALinkThatKeepsBreaking(t *testing.T) {
 		}
 	}
 }
+
+func TestANeighbourWhoseConnectionsKeepStallingIsLeft(t *testing.T) {
+	plan := NewPlan(mesh(2, 0, even))
+	p, _ := through(plan)
+	view := View{Source: "r0", Age: 9 * time.Minute, Offers: []Offer{{Site: origin}, {Site: "r0", Hops: 1, Flapping: true}}}
+	if got := plan.Choose("r1", p, view).Site; got != "r0" {
+		t.Errorf("it left a neighbour whose rows are getting through, for %q", got)
+	}
+	view.Congested = true
+	if got := plan.Choose("r1", p, view).Site; got != origin {
+		t.Errorf("it chose %q, want the origin", got)
+	}
+}

@@ -68,6 +68,7 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	c.passOverSilent()
 	alternative := c.alternative()
 	c.passOverFlapping()
+	c.passOverBrokenNeighbour()
 	site := c.best()
 	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative}
 }
@@ -106,6 +107,19 @@ func (c *chooser) passOverFlapping() {
 	avoided := func(o Offer) bool { return o.Flapping && o.Site != c.Source && o.Site != c.Diverted }
 	if c.Egress == 0 && slices.ContainsFunc(c.Offers, avoided) && slices.ContainsFunc(c.Offers, sound) {
 		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), avoided)
+	}
+}
+
+// passOverBrokenNeighbour leaves a neighbour in use whose connections keep stalling and breaking, as when it loses
+// large packets. Each new connection offers the partition again at once, so the offer is never gone for long enough.
+// And no session lasts, so a diversion would wait for ever for its comparison to end.
+func (c *chooser) passOverBrokenNeighbour() {
+	if c.Source == c.Origin || !c.Congested || !c.offers(c.Origin) {
+		return
+	}
+	broken := func(o Offer) bool { return o.Flapping && o.Site == c.Source }
+	if slices.ContainsFunc(c.Offers, broken) {
+		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), broken)
 	}
 }
 
