@@ -30,6 +30,14 @@ I guessed wrong five times, and the lab showed each:
   Waits are now compared with the others' mean, and a short one must last longer.
 - **A trial can pass with no work done.** A node with 500 ms of delay was never up to date enough to be handed its group, and called itself well. The trial's clock now runs only while it leads.
 
+### One rack
+
+An audit then lost one node's large packets to both relays of one shard. That shard refused, and nobody was named: the node's other connections took up
+the spare budget, so its link looked full, and its groups' freshest partitions were on time. The comparison is now also made for each set of relays that hold the same partitions.
+It takes all of the set to fail, since any can import, and another node that gets at least a full packet a second through, since pings pass where rows do not.
+The other nodes may lead nothing in that shard, so they probe it. Only it: probing all 48 relays for as long as one shard is dead would waste the link.
+Comparing each partition's age was rejected unbuilt, since it says nothing until the margin is being spent.
+
 ## Who decides
 
 *The leader of group 0,* through its log, would give one verdict, but may be the sick node. *Each node judging the others* gives three verdicts
@@ -80,4 +88,5 @@ The worst row was 641 s old on direct links and 723 s in the mesh. The baseline 
   and the node was still named 10 minutes after the heal. Both are over the limits of `sick-origin`, which does not have this fault. Probes that the relay echoes would mend it.
 - Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work. On a machine with no CPU to spare
   (a load of 180 on 8 cores), it was then found sick in its turn.
+- A path to one shard that is slow but not stalled is noticed only if another node has rows for that shard, since probes are slower still.
 - If all nodes that lead are sick on the same link, and no worse than each other, none is named.

@@ -8,6 +8,8 @@ const quietLimit = time.Second
 
 // Progress is what one connection has achieved in some span of time.
 type Progress struct {
+	// Peer names the far end. A [Flow] does not know that, and leaves it to its caller.
+	Peer string
 	// Open is the part of the span for which the connection existed.
 	Open time.Duration
 	// Delivered is the payload bytes that the far end acknowledged. It leaves out those sent while nothing came

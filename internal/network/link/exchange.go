@@ -79,6 +79,7 @@ type Exchange struct {
 	unproven  *admission.Pool[*socket]
 	changed   chan struct{} // remotes has changed
 	probing   atomic.Bool
+	probed    atomic.Pointer[[]string]
 
 	mu        sync.Mutex
 	remotes   []Remote
@@ -144,7 +145,9 @@ func (x *Exchange) TakeProgress() map[string][]budget.Progress {
 	x.throttle.with(func(time.Duration, *budget.Gate) {
 		for _, permit := range x.throttle.permits {
 			if site := permit.remote.Site; site != "" {
-				bySite[site] = append(bySite[site], permit.flow.TakeProgress())
+				progress := permit.flow.TakeProgress()
+				progress.Peer = permit.remote.Name
+				bySite[site] = append(bySite[site], progress)
 			}
 		}
 	})

@@ -1,7 +1,7 @@
 package link
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +25,7 @@ func (x *Exchange) SetProbing(probing bool) { x.probing.Store(probing) }
 
 // prober makes one connection's probes. It needs no timer, since pings wake the connection often enough.
 type prober struct {
-	wanted *atomic.Bool // nil inside a site
+	wanted interface{ Load() bool } // nil inside a site
 	dueAt  time.Duration
 }
 
@@ -38,4 +38,18 @@ func (p *prober) next(now time.Duration, dst []byte, turn budget.Turn) []byte {
 	p.dueAt = now + max(probeEvery, time.Duration(float64(probeSpacing*size)/turn.Rate*float64(time.Second)))
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, &wire.Frame{Padding: make([]byte, size)}) // it has no string that could fail
 	return dst
+}
+
+// SetProbed names peers that are sent probes even while [Exchange.SetProbing] is off.
+func (x *Exchange) SetProbed(peers []string) { x.probed.Store(&peers) }
+
+// probeSwitch says whether probes to one peer are wanted.
+type probeSwitch struct {
+	exchange *Exchange
+	peer     string
+}
+
+func (s probeSwitch) Load() bool {
+	probed := s.exchange.probed.Load()
+	return s.exchange.probing.Load() || probed != nil && slices.Contains(*probed, s.peer)
 }

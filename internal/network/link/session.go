@@ -59,7 +59,7 @@ type session struct {
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	if socket.permit != nil {
-		s.prober.wanted = &x.probing
+		s.prober.wanted = probeSwitch{x, remote.Name}
 	}
 	unregister, err := x.register(keyOf(remote), s)
 	if err != nil {

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -45,12 +47,35 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	cluster, exchange := c.origin.watcher.Current(), c.origin.exchange
 	vitals := c.recorder.Take(exchange.TakeProgress(), cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
 	vitals.Ages = c.groupAges(now)
+	vitals.Holders = holdersIn(cluster.WithImporters(c.origin.replica.Catalog()))
 	reports := node.FitnessOfOthers(now)
 	own := c.judge.Step(now, vitals, reports)
 	node.SetFitness(own)
 	exchange.SetProbing(fitness.ShouldProbe(own, reports))
+	exchange.SetProbed(fitness.RelaysToProbe(own, reports))
 	reports[c.origin.self.Name] = own
 	c.reports.Store(&reports)
+}
+
+// holdersIn lists the sets of relays that hold the same partitions, for the regions that have several such sets.
+func holdersIn(cluster *config.Config) (all []fitness.Holders) {
+	for _, region := range cluster.Regions {
+		var sets []fitness.Holders
+		for id, relays := range region.Relays.Holders(cluster.Shape()) {
+			names := slices.Sorted(slices.Values(relays.Names()))
+			i := slices.IndexFunc(sets, func(set fitness.Holders) bool { return slices.Equal(set.Relays, names) })
+			if i < 0 {
+				i, sets = len(sets), append(sets, fitness.Holders{Region: region.Name, Relays: names})
+			}
+			if number := partition.ID(id).Group(cluster.Groups); !slices.Contains(sets[i].Groups, number) {
+				sets[i].Groups = append(sets[i].Groups, number)
+			}
+		}
+		if len(sets) > 1 {
+			all = append(all, sets...)
+		}
+	}
+	return all
 }
 
 // countPublisher counts the caller of a stream among the publishers, from when it is steady until the stream ends.

@@ -31,7 +31,9 @@ type Report struct {
 	Evidence string `json:",omitempty"`
 	// Depositions counts the times that it has lately lost groups which it was not handing over.
 	Depositions int
-	Vitals      Vitals
+	// Stuck lists the relays that it feeds and may not be getting through to; see [RelaysToProbe].
+	Stuck  []string `json:",omitempty"`
+	Vitals Vitals
 }
 
 // Describe tells an operator what is wrong with a node that is not healthy.
@@ -124,7 +126,7 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()
 	}
-	return &Report{State: j.state, Evidence: j.evidence, Depositions: len(j.depositions), Vitals: own}
+	return &Report{State: j.state, Evidence: j.evidence, Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own}
 }
 
 func (j *Judge) move(now time.Duration, to State) { j.state, j.since = to, now }
@@ -154,6 +156,7 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	for region, found := range j.frontiers.examine(now, own, peers) {
 		findings["frontier in "+region] = found
 	}
+	j.examineHolders(findings, own, peers, j.loneWitnessWeight(now, peers))
 	for name := range findings {
 		if j.symptoms[name] == nil {
 			j.symptoms[name] = &symptom{Symptom: health.NewSymptom(j.patience)}

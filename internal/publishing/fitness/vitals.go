@@ -28,6 +28,13 @@ type Vitals struct {
 	Ages map[string][]time.Duration
 	// Links has the regions to which it is connected.
 	Links map[string]Link
+	// Carried has the relays to which its connections are sound, with the
+	// bytes a second that each took. That is zero if they were only pings.
+	Carried map[string]int64 `json:",omitempty"`
+	// Connections is by relay. Like Holders, it is not sent to the other nodes.
+	Connections map[string]Connection `json:"-"`
+	// Holders covers the regions that have more than one set of them. The [Recorder] leaves it to its caller.
+	Holders []Holders `json:"-"`
 }
 
 // Link is how a node has done on the link to one region.
@@ -134,6 +141,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 			vitals.Links[region] = link
 		}
 	}
+	vitals.measureRelays(connections, r.sampled-r.began)
 	r.began, r.first, r.sum, r.samples = r.sampled, r.last, Sample{}, 0
 	return vitals
 }
