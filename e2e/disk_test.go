@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
@@ -73,9 +75,12 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 			c.awaitAnswers(witness, victim)
 		}
 		crossed, published := c.crossed(), trainer.bytes
+		// A node that serves drains for some seconds before it stops, so they are stopped together.
+		var stops errgroup.Group
 		for _, victim := range fault.victims {
-			c.must(errors.Join(victim.Stop(), fault.damage(victim.Data, backups[victim])))
+			stops.Go(func() error { return errors.Join(victim.Stop(), fault.damage(victim.Data, backups[victim])) })
 		}
+		c.must(stops.Wait())
 		c.must(trainer.step(c.ctx))
 		for _, victim := range fault.victims {
 			c.must(victim.Start())
