@@ -60,6 +60,13 @@ with each message and what it changed. Three choices mattered.
 - Pings, sizes, and each `Progress` that changes nothing are left out. Otherwise every change to the coder or to pacing would rewrite every file.
 - `-rewrite` accepts whatever happened, so the driver itself checks the promises after every message. A row that goes backward fails the test, whatever the file says.
 
+## A trial
+
+A reader who had never seen the code began at `node/host`, with no documents, to find out how a restarted host becomes ready. It took two packages:
+the comment at the top of `serving` gave the three rules, and `docs/guarantees.md` then agreed with them. Six things got in the way, and were mended.
+Nothing in `host` pointed to `serving`. The rules were numbered there, but were "the faster way" and "no such way" where they are applied. `hurryIfBlocked` still said that a host with
+a relay down must wait for its frontier, which rule 2 had made untrue. `hold` and `held` meant joining and the node. Two comments, on whom to follow and on a fill's room, could be read in two ways.
+
 ## What went wrong
 
 The first worked example for why a backlog entry records its floor as the held version (`feed.believe`) was impossible: it had a relay

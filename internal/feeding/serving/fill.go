@@ -109,7 +109,7 @@ func (f *filler) idle(now time.Duration, relay *replica.Peer) bool {
 	return seen && now-busyAt >= overtakeAfter
 }
 
-// beginFill subscribes to the first relay that has room. A copy that was loaded from disk lacks little, and needs none.
+// beginFill subscribes to the first relay that has room. A copy that was loaded from disk lacks little, so it does not wait for room.
 func (c *hostCopy) beginFill(now time.Duration, fills map[string]int, room int) {
 	if c.fill.state != awaitingFill {
 		return

@@ -92,8 +92,9 @@ func (c *hostCopy) followImporter(now time.Duration, peers []*replica.Peer) {
 			})
 		}
 	}
-	// The word of the others is of no use before the importer's. After a loss of power that takes
-	// minutes, in which rows from two relays would take up the cards that other hosts are being filled through.
+	// To be restored by rule 1 the copy must catch up with every relay. It turns to them all only once one has said
+	// that it is restored. After a loss of power none is for minutes, and rows from two relays at once would
+	// take up the network cards through which other hosts are being filled.
 	needsAll := !c.Restored() && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.Restored })
 	for i, follow := range failover.Follow(sources, !needsAll) {
 		if follow {
@@ -109,10 +110,10 @@ func (c *hostCopy) HandleDamage(now time.Duration) {
 	c.caughtUpWith = nil
 }
 
-// hurryIfBlocked is for a host that cannot catch up with every relay, because one is down. It must wait
-// for its frontier to pass its start. On a full link that takes a whole target, but only because the
-// origin leaves cold rows until their deadlines. So the host asks for them now, by way of the relay
-// that imports. That changes the order of rows and nothing else.
+// hurryIfBlocked is for a host that cannot catch up with every relay, because one is down, and has not been told
+// that it is complete. It must wait for its frontier to pass its start (rule 3). On a full link that takes a whole target,
+// but only because the origin leaves cold rows until their deadlines. So the host asks for them now, by way of the
+// relay that imports. That changes the order of rows and nothing else.
 func (c *hostCopy) hurryIfBlocked(now time.Duration) {
 	receiving := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Receiver.State() != feed.CaughtUp })
 	blocked := c.blocked.Follow(now, len(c.Inbound) > 0 && !receiving, hurryAfter)

@@ -30,8 +30,8 @@
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
 //
-// The files restart_with_both_relays and restart_with_one_relay, in ../scenarios/testdata, show the first and the last message
-// by message, and restart_of_a_relay the second. old_disk shows what would go wrong without them.
+// A plain host tries rules 1 and 2 in hostCopy.HandleProgress. Each rule has a story in ../scenarios/testdata, told message by
+// message: restart_with_both_relays (1), restart_of_a_relay (2) and restart_with_one_relay (3). old_disk shows why they are needed.
 //
 // # Hosts and relays
 //

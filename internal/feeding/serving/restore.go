@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
-// HandleProgress restores the copy if a relay says that it is complete (feed/complete.go).
+// HandleProgress restores the copy if a relay says that it is complete (rule 2, and feed/complete.go).
 // Otherwise it notes the relays that the copy has caught up with. A relay counts only if it is restored
 // itself: one that has just come back with an old disk may lack rows that it once fed to this host.
 func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
@@ -22,11 +22,11 @@ func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 	c.Observe(now)
 }
 
-// hasAllThatWasImported is a host's faster way to be restored. Whatever it served was imported by
+// hasAllThatWasImported is rule 1 of the package comment. Whatever the host served was imported by
 // some relay, so it is enough to hold all that any relay had imported by the time of the start.
 // model/placement/change.go explains why these three conditions show that, though the relays may have changed.
 //
-// A relay has no such way, since it may have served or fed rows that only the origin still has.
+// A relay cannot use this rule, since it may have served or fed rows that only the origin still has.
 func (c *hostCopy) hasAllThatWasImported(now time.Duration) bool {
 	holders := c.Holders()
 	// It must have caught up with every relay that it knows of.

@@ -2,6 +2,9 @@
 //
 // A host has no configuration. It asks a relay for the shape of the cluster,
 // and takes each partition's rows from whichever of its relays imports them.
+//
+// A start goes: directory.join asks the relays, regional.Node.Run loads the disk and connects, and then each
+// partition's copy must prove that it may answer. That proof is explained at the top of package feeding/serving.
 package host
 
 import (
@@ -122,7 +125,7 @@ func (h *host) serve(stop context.Context) error {
 	defer finish()
 	tasks, running := errgroup.WithContext(running)
 	tasks.Go(func() error { return h.port.Serve(running) })
-	tasks.Go(func() error { return h.hold(running) })
+	tasks.Go(func() error { return h.joinAndRun(running) })
 	tasks.Go(func() error { headroom.Limit(running, garbageBytes); return nil })
 	select {
 	case <-stop.Done():
@@ -131,28 +134,28 @@ func (h *host) serve(stop context.Context) error {
 	case <-running.Done():
 	}
 	err := tasks.Wait()
-	if held := h.node.Load(); held != nil {
-		err = errors.Join(err, held.Close())
+	if node := h.node.Load(); node != nil {
+		err = errors.Join(err, node.Close())
 	}
 	return err
 }
 
-// hold joins the cluster and keeps the shard fresh until ctx ends.
-func (h *host) hold(ctx context.Context) error {
+// joinAndRun joins the cluster and keeps the shard fresh until ctx ends.
+func (h *host) joinAndRun(ctx context.Context) error {
 	cluster, err := h.directory.join(ctx)
 	if cluster == nil {
 		return err
 	}
-	held, err := h.open(cluster)
+	node, err := h.open(cluster)
 	if err != nil {
 		return err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return held.Run(ctx) })
-	tasks.Go(func() error { h.followRelays(ctx, held); return nil })
-	tasks.Go(func() error { h.directory.follow(ctx, held.Cluster.ID); return nil })
+	tasks.Go(func() error { return node.Run(ctx) })
+	tasks.Go(func() error { h.followRelays(ctx, node); return nil })
+	tasks.Go(func() error { h.directory.follow(ctx, node.Cluster.ID); return nil })
 	tasks.Go(func() error {
-		status.ReportHost(ctx, held.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
+		status.ReportHost(ctx, node.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
 		return nil
 	})
 	return tasks.Wait()
@@ -211,21 +214,21 @@ func describedTables(cluster *freshetv1.DescribeResponse) *catalog.Catalog {
 
 // checkCluster lets all pass while the host has no id, since it then refuses every lookup in the usual way.
 func (h *host) checkCluster(id clusterid.ID) error {
-	if held := h.node.Load(); held != nil && held.Cluster.ID() != clusterid.None {
-		return held.Cluster.CheckCaller(id)
+	if node := h.node.Load(); node != nil && node.Cluster.ID() != clusterid.None {
+		return node.Cluster.CheckCaller(id)
 	}
 	return nil
 }
 
 // Describe repeats what a relay said, with this host as the only one.
 func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	held := h.node.Load()
-	if held == nil {
+	node := h.node.Load()
+	if node == nil {
 		return nil, h.lookups.Refuse(h.directory.waiting())
 	}
 	description := h.directory.describe()
-	config.Overlay(description, held.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
-	held.Cluster.Describe(description)
+	config.Overlay(description, node.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
+	node.Cluster.Describe(description)
 	h.lookups.DescribeAsHost(description, h.address)
 	return description, nil
 }
