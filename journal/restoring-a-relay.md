@@ -60,4 +60,18 @@ Checking only what a node had served itself caught three of nine planted bugs, a
 Three survive: no fence for a spilled row, none for a promised frontier, and no test that the origin's mark is later than the relay's start.
 We believe that other rules cover the last two nearly always, and have kept all three.
 
+A second reader, who was asked to break it, found five holes that those seeds had not. Each has a test that failed first, and each fix falls back to the slow way.
+
+| hole | fix |
+|---|---|
+| A `Gone` leaves a tombstone at the origin's frontier, far above the relay's. The relay answered "not found" at 4, lost its disk, and was told complete at 2. | A `Gone` raises the fence and waits for the lease. A renewal that finds such a tombstone keeps the fence. |
+| While a link was being added, in the documented order, a leader with the new file fed any relay and went on naming the old lease. | Such a member keeps no lease. |
+| That leader, or one of an earlier release, could feed a relay and die before its first note. | A lease ends with a term that never named it. Raft's own first entry marks a term, since old releases write no other. |
+| A backup's log brought back a lease that had ended. | No lease is taken from a log that is being replayed. |
+| A row that a renewal's comparison had spilled was taken back before the first `Progress` looked for spilled rows. | Whatever raises the fence also cancels the renewal. |
+
+Random faults with one such leader did not find the second in 100 seeds, so it has a scripted story. Writing that showed that the simulation's cut from a site to one node had never blocked anything.
+One hole is left to the operator: relays that are given a link to
+another region before the origin knows of it. Recording the links in the catalog would close that.
+
 An absent row is answered with the frontier as its version. We nearly missed that the frontier itself must not go backward either.

@@ -13,8 +13,8 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-func (w *world) directRegions() []string {
-	if w.mesh {
+func (w *world) directRegions(n *node) []string {
+	if w.mesh || n.Name == w.withoutLeases {
 		return nil
 	}
 	return w.regions
@@ -30,6 +30,7 @@ func newFullDirectWorld(t *testing.T, seed uint64) *world {
 	w.nodes = slices.DeleteFunc(w.nodes, func(n *node) bool { return n.Site != home && n.Site != "east" })
 	w.regions = w.regions[:1]
 	w.mesh, w.rate, w.auditEvery = false, 3000, 0
+	w.logsElections = true
 	w.plan = w.newPlan(0)
 	if seed%4 != 0 {
 		w.options.FeedMemory = 1 << 30 // a feed that spills proves nothing
@@ -50,6 +51,40 @@ func TestFaultsWhileRestartedNodesAreToldThatTheyAreComplete(t *testing.T) {
 		w.run(target, w.train, watch.check)
 		w.converge()
 	})
+}
+
+// The region is being given its first link to another, and so far one origin node has been restarted with the new file.
+// That node feeds the second relay. The first comes back to a leader with the old file, and still has its lease.
+func TestALeaseEndsWhenALeaderFeedsWithoutOne(t *testing.T) {
+	w := newFullDirectWorld(t, 1)
+	unchanged, changed := w.withRole(replica.Origin)[0], w.withRole(replica.Origin)[1]
+	first, second := w.named("east-relay-0"), w.named("east-relay-1")
+	w.withoutLeases = changed.Name
+	w.stop(changed)
+	w.start(changed)
+	watch := &restoreWatch{world: w, highest: make([]row.Version, len(w.rows)), owed: map[life][]row.Version{}}
+	w.elect(unchanged)
+	w.run(target, w.train, watch.check)
+
+	const away = 10 * time.Second
+	w.cutFor([2]string{home, first.Name}, away)
+	w.cutFor([2]string{first.Name, second.Name}, away)
+	for _, c := range w.connections {
+		if c.ends[0].node == first || c.ends[1].node == first {
+			w.hangUp(c, 0, false)
+			w.hangUp(c, 1, false)
+		}
+	}
+	w.elect(changed)
+	w.run(away-step, w.train, watch.check)
+
+	w.stop(second)
+	second.disk = disk.NewMemory()
+	w.elect(unchanged)
+	w.cutFor([2]string{home, second.Name}, away)
+	w.rate /= 4 // so that the rows which only the second relay had take a while to come again
+	w.start(second)
+	w.run(2*away, w.train, watch.check)
 }
 
 // restoreWatch checks more than the promise: a copy that is restored holds all that any relay

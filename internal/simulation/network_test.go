@@ -74,7 +74,10 @@ func (w *world) dials(a, b *node) bool {
 }
 
 func (w *world) blocked(from, to *node) bool {
-	return len(w.cuts) > 0 && w.cuts[[2]string{from.Site, to.Site}]+w.cuts[[2]string{from.Name, to.Name}] > 0
+	if len(w.cuts) == 0 {
+		return false
+	}
+	return w.cuts[[2]string{from.Site, to.Site}]+w.cuts[[2]string{from.Site, to.Name}]+w.cuts[[2]string{from.Name, to.Name}] > 0
 }
 
 func (w *world) stepNetwork() {

@@ -26,13 +26,14 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, a drop, an override, a catalog, or a note for one partition.
+// entry is a publish, a drop, an override, a catalog, an election, or a note for one partition.
 type entry struct {
 	version  row.Version
 	terms    terms.History
 	writes   [partitions][]exporter.Write
 	drop     row.Table
 	override bool
+	election bool
 	catalog  *catalog.Catalog
 	note     []byte
 	noteFor  partition.ID
@@ -79,6 +80,9 @@ func (w *world) stepOrigin() {
 
 func (w *world) elect(n *node) {
 	w.logf("%s leads", n.Name)
+	if w.logsElections {
+		w.log = append(w.log, entry{election: true})
+	}
 	w.applyLog(n, len(w.log))
 	w.leader, w.elected = n, true
 }
@@ -111,6 +115,12 @@ func (w *world) applyLog(n *node, end int) {
 		e := &w.log[n.applied]
 		if e.catalog != nil {
 			n.replica.Learn(e.catalog)
+			continue
+		}
+		if e.election {
+			for _, p := range partition.All(partitions) {
+				n.exporter.Copy(p).BeginTerm()
+			}
 			continue
 		}
 		if e.note != nil {

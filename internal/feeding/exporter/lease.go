@@ -3,6 +3,7 @@ package exporter
 import (
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
@@ -16,11 +17,18 @@ import (
 //     the log saying so, and a deposed leader can begin no session, even with a relay whose lease it takes to be current.
 //   - The relay learns a new lease only once it is complete, and forgets it when it restarts or discards a row.
 //
-// A member that has loaded an image knows of no lease until the next note. That costs time, and never a row.
+// Not every leader follows those rules: it may run an earlier release, or its file may give the region links to other
+// regions. Its notes name no lease, but it may feed a relay and die before any of them is committed. So a lease also
+// ends with any term in which no note has named it.
+//
+// A member that has loaded an image knows of no lease until the next note. Nor does it take one from the log
+// that it replays when it starts, which may be a backup's. All that costs time, and never a row.
 
 // lease is what a member knows of one region's.
 type lease struct {
 	id uint64
+	// named says that a committed note of the present term has named it.
+	named bool
 	// On the leader: the session that is waiting for its note to be committed, and the number by which that note names it.
 	waiting *replica.Outbound
 	serial  uint64
@@ -32,9 +40,10 @@ func (c *Copy) HandleAccepted(out *replica.Outbound, request *wire.Subscribe) {
 	if !slices.Contains(c.node.options.DirectRegions, site) {
 		return
 	}
-	next := lease{id: c.leases[site].id, waiting: out, serial: c.Node.NewSessionNumber()}
+	next := lease{id: c.leases[site].id, named: c.leases[site].named, waiting: out, serial: c.Node.NewSessionNumber()}
 	renewal := next.id != 0 && request.Lease == next.id
 	if !renewal {
+		next.named = false
 		next.id = c.Options.Self.Incarnation + next.serial // an incarnation is random, so no other leader has this id
 	}
 	c.leases[site] = next
@@ -46,13 +55,32 @@ func (c *Copy) HandleAccepted(out *replica.Outbound, request *wire.Subscribe) {
 func (c *Copy) applyLease(delivery *wire.Delivery, own bool) {
 	present := c.leases[delivery.Region]
 	switch {
+	case !slices.Contains(c.node.options.DirectRegions, delivery.Region):
+		// This member would feed any relay at once, so its own notes must name no lease.
+	case !c.leading && c.AsOf() == frontier.Never:
+		delete(c.leases, delivery.Region)
 	case !c.leading:
-		c.leases[delivery.Region] = lease{id: delivery.Lease}
+		c.leases[delivery.Region] = lease{id: delivery.Lease, named: true}
+	case own && present.waiting == nil && present.id == delivery.Lease:
+		c.leases[delivery.Region] = lease{id: present.id, named: true}
 	case own && present.waiting != nil && present.serial == delivery.AwaitedBy:
-		c.leases[delivery.Region] = lease{id: present.id}
+		c.leases[delivery.Region] = lease{id: present.id, named: true}
 		if present.waiting.Sender != nil {
 			present.waiting.Sender.GrantLease(present.id)
 			c.NotifyAll()
+		}
+	}
+}
+
+// BeginTerm says that the log has come to a new leader's first entry. It precedes that leader's notes, and its SetLeading.
+func (c *Copy) BeginTerm() {
+	c.Lock()
+	defer c.Unlock()
+	for site, present := range c.leases {
+		if present.named {
+			c.leases[site] = lease{id: present.id}
+		} else {
+			delete(c.leases, site)
 		}
 	}
 }

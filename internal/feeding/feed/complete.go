@@ -25,6 +25,8 @@ import (
 //   - The feed has lost track of what it sent if a row is spilled, or if the receiver gets rows by way of checks.
 //     Again the fence goes to this copy's frontier.
 //   - A host answers for an absent row with its frontier. So the fence covers every frontier that a session was promised.
+//   - A Gone leaves the receiver a tombstone at this copy's frontier, of which the belief keeps no record. So the
+//     fence goes there when one is sent, and when a comparison finds a tombstone that an earlier one has left.
 //   - The comparison finds a row that the receiver lacks. Say that the feed sent version 9 to relay A, which served it and
 //     died, and that relay B has only version 8. The fence goes just above that row's floor, so B's frontier cannot reach it
 //     until the row has been sent again. The floor is put back to B's frontier, which makes the row the first that is due.
@@ -47,12 +49,25 @@ import (
 func (f *Feed) ProveCompleteness() { f.provesCompleteness = true }
 
 // FenceOff says that the region may have been sent any version that this copy holds, without the feed's knowing.
-func (f *Feed) FenceOff() { f.fence = max(f.fence, f.partition.Rows.Frontier) }
+// A lease does not make up for that, so a session that was renewing one leaves the fence where it is.
+func (f *Feed) FenceOff() {
+	f.fence = max(f.fence, f.partition.Rows.Frontier)
+	if f.sender != nil {
+		f.sender.lease.renewal = false
+	}
+}
 
 // AwaitLease holds back the session's rows and Progress until GrantLease.
 // renewal says that the receiver holds the region's present lease.
 func (s *Sender) AwaitLease(renewal bool) {
-	s.lease = sessionLease{pending: true, renewal: renewal && s.state != Checking}
+	// Checks and spilled rows both keep the comparison from recording all that the receiver holds.
+	comparesAll := s.state != Checking && s.feed.spill.rows == 0
+	s.lease = sessionLease{pending: true, renewal: renewal && comparesAll}
+}
+
+// goneAwaitsLease reports whether the next message must wait. A Gone gives the receiver a new version to answer with, as a row does.
+func (s *Sender) goneAwaitsLease() bool {
+	return s.lease.pending && len(s.outbox) > 0 && s.outbox[0].GetGone() != nil
 }
 
 // GrantLease says that the session's lease is in the log. The receiver is given it once it is complete.
@@ -71,9 +86,9 @@ type sessionLease struct {
 }
 
 // lowerFenceForLeaseholder precedes each Progress. Before the first, the comparison has ended, and has raised the
-// belief to all that the receiver holds. A spilled row is the exception, since nothing is remembered of it.
+// belief to all that the receiver holds. Whatever it could not account for has called FenceOff.
 func (s *Sender) lowerFenceForLeaseholder() {
-	if s.lease.renewal && s.feed.spill.rows == 0 {
+	if s.lease.renewal {
 		s.feed.fence = s.promised
 	}
 	s.lease.renewal = false

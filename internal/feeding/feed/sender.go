@@ -199,6 +199,9 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	s.chooseForwarding(now)
+	if s.goneAwaitsLease() {
+		return out
+	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]

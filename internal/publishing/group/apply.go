@@ -84,7 +84,11 @@ func (m *member) apply(message *raftpb.Message) {
 	}
 	m.onMachine(func(now time.Duration) {
 		for i, e := range entries {
-			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+			if e.GetType() != raftpb.EntryNormal {
+				continue
+			}
+			if len(e.Data) == 0 {
+				m.machine.BeginTerm()
 				continue
 			}
 			if result, err := m.machine.Apply(now, e.Data); waiting[i] != nil {

@@ -129,6 +129,8 @@ type watcher struct {
 	confirmed time.Duration
 	// damaged has it say that memory has damaged its rows, until they are replaced.
 	damaged bool
+	// termBegun says that a term has begun since it last led.
+	termBegun bool
 }
 
 type place struct{ Count, Chain uint64 }
@@ -152,6 +154,19 @@ func (w *watcher) Confirm(asOf time.Duration) {
 	if h := w.history; w.Count < uint64(len(h.steps)) && h.steps[w.Count].at < w.confirmed-time.Microsecond {
 		h.violate("%s vouched for group %d as of %v, without an entry applied at %v", w.process.name, h.group, w.confirmed, h.steps[w.Count].at)
 	}
+}
+
+func (w *watcher) BeginTerm() {
+	w.Ledger.BeginTerm()
+	w.termBegun = true
+}
+
+func (w *watcher) SetLeading(leading bool) {
+	w.Ledger.SetLeading(leading)
+	if leading && !w.termBegun {
+		w.history.violate("%s leads group %d before its machine has heard of the term", w.process.name, w.history.group)
+	}
+	w.termBegun = w.termBegun && !leading
 }
 
 // Poll adds notes, since no region is fed here. The ledger will refuse them alike everywhere.
