@@ -143,3 +143,25 @@ func TestARenewalKeepsTheFenceIfTheComparisonSpilledARow(t *testing.T) {
 		t.Error("complete, though the feed does not know that the region has version 2")
 	}
 }
+
+// An earlier leader may have sent version 2 to another relay, and died before its note was committed.
+func TestANewLeaderSaysCompleteOnlyAtItsOwnFrontier(t *testing.T) {
+	p := newDeltaPair(t)
+	p.publish(0, 3)
+	p.session(1)
+	p.feed.sender.Close()
+	p.to.Rows.Advance(1)
+	p.feed.StandBy()
+	p.publish(0, 3)
+
+	session := p.openLeased(p.to, false)
+	session.compareAndGrant()
+	if session.saysComplete() {
+		t.Error("complete without version 2")
+	}
+	for session.turn() {
+	}
+	if !session.saysComplete() {
+		t.Error("not complete with every row")
+	}
+}
