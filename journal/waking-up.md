@@ -36,3 +36,28 @@ A node that is busy with lookups keeps the thread awake anyway, and gains less.
 | A sender rests before it waits for the next block, and not after, so that the block wakes nobody | 5,100 switches a second against 4,900. Not committed. |
 
 We had suspected the tick, which is 2%, and the collector, which is 2 to 4%.
+
+## Where that leaves the targets
+
+`RegionCPU -size 230 -hosts 2`, old and new in turn, in µs for each row. The machine's changes of speed show in both columns: the first new run, and the last old one, met a slow spell.
+
+| | before (047c05f) | after (248db03) | target |
+|---|---|---|---|
+| both relays, exact | 6.0, 6.0, 7.7 | 7.6, 5.5, 5.2 | 3 |
+| both relays, `auto` | 6.6 | 6.7 | 3 |
+| a plain host, exact | 1.8, 1.8, 2.3 | 2.2, 1.6, 1.5 | 2 |
+| a plain host, `auto` | 2.2 | 2.2 | 2 |
+
+So the runs agree with the profiles' tenth, but could not show it alone. A host meets its target while the machine is calm, as it nearly did before, and misses it otherwise.
+
+**The relays miss theirs, and tuning will not close the gap.** Decoding and applying are over a third of their time, and their disks a fifth. Those alone come to 3 µs on the calm machine.
+Both relays decode because both answer lookups, and each must be ready to import. Nothing else in the profile is over a tenth.
+
+**Is the benchmark fair?** The profiles have no comparison in the measured time, and the benchmark now fails if a relay's health changes there. But it overstates fixed costs.
+Pings, `Progress` and the logs' syncs are paced by the target for each partition, and its partitions are over a thousand times smaller than production's.
+So it now reports the idle cost too. In the first new run, both relays took 129 ms a second when idle, and a host 25. That leaves 6.3 of the 7.6 µs for each further row, and 2.0 of the 2.2.
+
+With four times the model at a quarter of the speed, one run each, a host took 1.6 µs before and 1.3 after. Two relays that fed one host took 7.1 and 5.6.
+What that host added could not be told: the two regions differed by -1.2 µs in one run and 1.1 in the other.
+
+**Not measured:** what the raw calls do to lookups' latency, and any rate near production's.
