@@ -52,8 +52,8 @@ Without that rule, a relay that turned on each node in turn left one node leadin
 ## Coming back
 
 Trials alone lost. On a fake clock, an hour without large packets gave 6 verdicts, so 11 moves of a group, against 1 with probes (the mutant `sick-origin-sends-no-probes`).
-Probes fit in the floor that every node keeps, which is half a percent of the link. That shows loss and a wrong MTU, but not a path that is merely slow, nor loss on the way
-back. For those there is still the trial, with its back-off.
+Probes fit in the floor that every node keeps, which is half a percent of the link. That shows loss and a wrong MTU, but not a path that is merely slow.
+For that there is still the trial, with its back-off.
 
 ## A trainer that cannot reach the leader
 
@@ -82,11 +82,28 @@ And after a cut of two minutes, a node stayed "down" for as long again, since TC
 The worst row was 641 s old on direct links and 723 s in the mesh. The baseline ran on a busy shared machine, on direct links only.
 `direct`, `lossy`, `leader-failover`, `slow-link` and `storm` named no origin node, in one small run each.
 
+## When every node is short of CPU
+
+On a machine with no CPU to spare, each node did worse than the others now and then, and the one that had inherited a sick node's groups did worst.
+A mesh of three regions at 32 MB, confined to two cores of a busy machine, gave six verdicts on origin nodes in two minutes, named nine nodes in all, and failed 3,978 rows.
+
+Demanding longer evidence would also slow every true verdict, and there is little time to spare. Giving no verdicts on busy machines would miss real sicknesses there.
+So each node reads from the kernel how long its threads wait for a core, and reports that as its *slowdown*. If a healthy node is about as short, only gross evidence counts.
+Three more such runs gave no verdict on an origin node. The relays' side is in [their journal](sick-relays.md#when-both-relays-are-short-of-cpu).
+
+My first rule counted a shortfall only if the connections also stalled or retransmitted, since a lack of CPU does neither. It missed a card that lost 30%:
+on a thin link a connection sends two segments in a bad second, and often both arrive. Now the bytes are compared, and not the shares, because equally starved nodes
+deliver about as many bytes whatever they lead. That card was then named after 118 s, on cores that were 87% busy.
+
+## Echoed probes
+
+With the *relays'* large packets lost, probes got through, so the node was tried again and again. One group moved five times, and the warning outlasted the heal by 10 minutes.
+Relays now answer a probe with a full packet. In one run of 18 minutes, a group moved twice, and the warning ended 301 s after the heal.
+
 ## Known limits
 
-- A sickness that probes cannot see is tried again and again. With the *relays'* large packets lost for 20 minutes, no row failed, but one group moved five times
-  and the node was still named 10 minutes after the heal. Both are over the limits of `sick-origin`, which does not have this fault. Probes that the relay echoes would mend it.
-- Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work. On a machine with no CPU to spare
-  (a load of 180 on 8 cores), it was then found sick in its turn.
 - A path to one shard that is slow but not stalled is noticed only if another node has rows for that shard, since probes are slower still.
+- A path that is merely slow passes the probes, so it is still tried again and again.
+- Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work.
+- A shortage of CPU is seen only on Linux, and not if it is a hypervisor that takes the time.
 - If all nodes that lead are sick on the same link, and no worse than each other, none is named.

@@ -60,5 +60,19 @@ The stalest row was 801 and 814 s old. These runs came before the changes for co
 **Not done.** Noticing a cut takes about 5 real seconds however fast the lab runs, and the rows that only the sick relay got in that time cross again without bases.
 At speed 10 that left a stalest row of 780 to 810 s, and 874 s once when the cores were 85% busy. At speed 20 we would expect hosts to refuse for a moment.
 On a link that loses packets itself, a relay that takes in between a quarter and 70% without heavy loss is not found.
-On overloaded cores, a sender now and then finds a healthy relay sick, which costs two moves of its jobs.
 A relay whose only fault is that it sends slowly cannot be probed, since it has no share to send with, so it is tried with real work.
+
+## When both relays are short of CPU
+
+In a mesh confined to two cores of a busy machine, siblings were found sick in turn, mostly because one had been paused for just over a third of the time and the other for just under.
+Relays now report their [slowdown](a-sick-origin-node.md#when-every-node-is-short-of-cpu), and whether they are paused at all. While siblings share a shortage, being slow is no evidence.
+Each of the next two runs showed a rule that was still too quick. One process can be unlucky for seconds while its sibling is not, so pauses must last 12 real seconds.
+And a starved relay's connections stall as if they were cut, so a cut must last as long if either relay has lately been paused.
+The third run named nobody, and failed no row.
+
+That caution had a price. On busy cores a relay with 30% loss took 105 s to find, and meanwhile status named its sound sibling for the cut between them.
+Lost packets are now never put down to a lack of CPU.
+
+A relay and an origin node were also starved alone, to a hundredth of a core each, for 18 model minutes. Both were named and no row failed,
+but only after 6 and 8 model minutes, and the worst row reached 894 s. Their neighbours were short of CPU too, so they did not stand out enough.
+The slowdown now separates them further, which was not run again. With a third of their usual CPU they kept up, and were not named.

@@ -10,23 +10,52 @@ import (
 // accusation returns what the relays' reports hold against one.
 func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 	for _, witness := range j.siblings(r) {
-		if evidence, found := regionEvidence(r.connection, witness.connection); found && j.settled(now, r, witness) && witness.mayAccuse(now, r) {
+		evidence, found := regionEvidence(r.connection, witness.connection)
+		if found && j.settled(now, r, witness) && witness.mayAccuse(now, r) && !j.sharedShortageExplains(now, evidence, r, witness) {
 			return evidence, true
 		}
 		trouble := r.connection.Report.Trouble
 		if trouble != Well && !r.connection.Reading.Silent && witness.connection.Report.Trouble == Well && witness.state != Sick {
-			return Evidence{Cause: trouble, Witness: witness.name}, true
+			evidence = Evidence{Cause: trouble, Witness: witness.name}
+			if !j.sharedShortageExplains(now, evidence, r, witness) {
+				return evidence, true
+			}
 		}
 	}
 	return Evidence{}, false
 }
 
+// sharedShortageExplains reports whether an accusation may only mean that both relays are short of CPU.
+// A cut that lasts is not explained so, and pauses are not if the witness has long had none.
+func (j *Judge) sharedShortageExplains(now time.Duration, evidence Evidence, r, witness *record) bool {
+	if !r.slowdown().SharedWith(witness.slowdown()) {
+		return false
+	}
+	if evidence.Cause == Paused {
+		return now-witness.lastUnsteady < j.trialLength()
+	}
+	return !evidence.Total
+}
+
+// heldUpByOverload reports whether two relays are so short of CPU that one has lately been paused.
+// Their connections may then stall for seconds, as if they were cut.
+func (j *Judge) heldUpByOverload(now time.Duration, a, b *record) bool {
+	return a.slowdown().SharedWith(b.slowdown()) && now-max(a.lastUnsteady, b.lastUnsteady) < 2*j.firstBackoff()
+}
+
+func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }
+
 // mustLast returns for how long an accusation must stand before it is a verdict.
-func (j *Judge) mustLast(now time.Duration, evidence Evidence) time.Duration {
+func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.Duration {
 	witness := j.relays[evidence.Witness]
 	switch {
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
 		// The witness may only have less to send. A budget can be more than any machine could fill.
+		return 6 * j.patience
+	case evidence.Cause == Paused && witness.slowdown() > 0:
+		// On busy cores, one process can be unlucky for seconds on end.
+		return 6 * j.patience
+	case j.heldUpByOverload(now, r, witness):
 		return 6 * j.patience
 	case j.shaky(now, witness):
 		return 3 * j.patience
@@ -69,11 +98,16 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		}
 		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
 		// But the link's queue then overflows, and that costs the witness packets too. Then only a gross and long failure counts.
-		if now-witness.lastLoss < j.firstBackoff() && !r.starved.Lasts() {
+		// So it does if both relays are short of CPU. If only this one is, that is the likelier cause, whatever the link loses.
+		aloneShortOfCPU := r.slowdown().FarExceeds(witness.slowdown())
+		congested := now-witness.lastLoss < j.firstBackoff() && !aloneShortOfCPU
+		// A lack of CPU does not explain lost packets.
+		overloaded := r.slowdown().SharedWith(witness.slowdown()) && now-r.lastHeavyLoss > j.patience
+		if (congested || overloaded) && !r.starved.Lasts() {
 			continue
 		}
 		own, other := r.connection.Reading, witness.connection.Reading
-		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && linkIsSound(own, other) {
+		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && (aloneShortOfCPU || linkIsSound(own, other)) {
 			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
 		}
 	}
@@ -87,6 +121,9 @@ func (j *Judge) hasSymptoms(r *record) bool {
 		return true
 	}
 	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {
+		if r.slowdown().FarExceeds(sibling.slowdown()) {
+			return true // it might pass a probe all the same, since padding needs no decoding
+		}
 		return sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
 	})
 }

@@ -76,6 +76,10 @@ type record struct {
 	lastAiling, lastSound time.Duration
 	// lastLoss is when its connection last lost more than a stray packet.
 	lastLoss time.Duration
+	// lastHeavyLoss is when it last lost enough for that to count against it by itself.
+	lastHeavyLoss time.Duration
+	// lastUnsteady is when it last said that its process was.
+	lastUnsteady time.Duration
 	// cut is for [Judge.Cuts], and cutFrom names the sibling.
 	cut     Symptom
 	cutFrom string
@@ -132,6 +136,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	return &record{
 		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
 		lastSilent: now, lastSound: now, lastAiling: now - first, lastLoss: now - first,
+		lastHeavyLoss: now - first, lastUnsteady: now - j.trialLength(),
 
 		failing:  NewSymptom(j.patience),
 		starved:  NewSymptom(6 * j.patience),
@@ -186,6 +191,12 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if connection != nil && connection.Reading.Retransmitted > strayLoss*connection.Reading.Sent {
 		r.lastLoss = now
 	}
+	if connection != nil && connection.Reading.Retransmitted > heavyLoss*connection.Reading.Sent {
+		r.lastHeavyLoss = now
+	}
+	if connection != nil && connection.Report.Process.Unsteady {
+		r.lastUnsteady = now
+	}
 	if !r.failing.Lasts() {
 		r.lastSound = now
 	}
@@ -210,7 +221,7 @@ func (j *Judge) siblings(r *record) (siblings []*record) {
 func (j *Judge) step(now time.Duration, r *record) {
 	evidence, found := j.accusation(now, r)
 	if found {
-		r.accused.Observe(now, float64(window)/float64(j.mustLast(now, evidence)))
+		r.accused.Observe(now, float64(window)/float64(j.mustLast(now, r, evidence)))
 	} else {
 		r.accused.Observe(now, Absent)
 	}
@@ -342,6 +353,10 @@ func (j *Judge) observeCut(now time.Duration, r *record) {
 	for _, other := range j.siblings(r) {
 		if other.name < r.name && !other.state.verdictInForce() && j.settled(now, r, other) && evenlyCut(r.connection, other.connection) {
 			severity, r.cutFrom = Present, other.name
+			// Verdicts take longer when both are short of CPU, and this must not name the sound one meanwhile.
+			if r.slowdown().SharedWith(other.slowdown()) {
+				severity /= 3
+			}
 		}
 	}
 	r.cut.Observe(now, severity)

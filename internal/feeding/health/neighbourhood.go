@@ -13,6 +13,8 @@ import (
 type Neighbourhood struct {
 	patience time.Duration
 	relays   map[string]*neighbour
+	// slowdown is the node's own, if it is a relay.
+	slowdown Slowdown
 }
 
 // neighbour outlives its connections, because one that loses its large packets breaks every few seconds.
@@ -24,12 +26,17 @@ type neighbour struct {
 	// bypassed: it gets rows to this relay, but not to most hosts. hosts is how many.
 	bypassed Symptom
 	hosts    int
+	// slowdown is the last that it reported.
+	slowdown Slowdown
 }
 
 // NewNeighbourhood returns a view with no complaints.
 func NewNeighbourhood(target time.Duration) *Neighbourhood {
 	return &Neighbourhood{patience: Patience(target), relays: map[string]*neighbour{}}
 }
+
+// SetSlowdown says how short of CPU the node itself is.
+func (n *Neighbourhood) SetSlowdown(slowdown Slowdown) { n.slowdown = slowdown }
 
 // Observe takes the names of the relays that hold the node's partitions, apart from
 // the node itself, and the connections that it has to its region's relays.
@@ -64,6 +71,9 @@ func (r *neighbour) observe(now time.Duration, connection *Peer) {
 		r.unreachable.Observe(now, severityOf(connection.Reading.Silent))
 	default:
 		r.unreachable.Observe(now, severityOf(connection.Reading.Stalled))
+	}
+	if connection != nil && connection.Report != nil {
+		r.slowdown = connection.Report.Process.Slowdown
 	}
 	r.slow.Observe(now, severityOf(connection != nil && connection.FallingBehind))
 	r.stuck = r.fails() && connection != nil && (connection.Reading.Stalled || connection.FallingBehind)
@@ -105,8 +115,10 @@ func (n *Neighbourhood) Complaints(now time.Duration, self string, hosts []Peer)
 	for _, name := range slices.Sorted(maps.Keys(n.relays)) {
 		relay := n.relays[name]
 		complaint := Complaint{Relay: name, Own: relay.fails(), Unreachable: relay.unreachable.Lasts(), NoHosts: len(reached) == 0}
+		// If both relays are short of CPU, the one that has more hosts to feed is slow to them, and is not sick.
+		slownessCounts := !relay.slowdown.SharedWith(n.slowdown)
 		for _, report := range reached {
-			if report.About(name).Own {
+			if about := report.About(name); about.Own && (about.Unreachable || slownessCounts) {
 				complaint.Hosts++
 			}
 		}

@@ -19,10 +19,19 @@ type Report struct {
 	Trouble Cause
 	// SendsWell is for [SendsWell].
 	SendsWell bool
+	// Process is how a relay's process is running.
+	Process Process
 	// Verdicts names the relays of other sites that the node, as a sender, has found sick.
 	Verdicts []string
 	// Hearsay names the relays of the node's own region that its senders have found sick.
 	Hearsay []string
+}
+
+// Process is how well a relay's machine lets it run.
+type Process struct {
+	Slowdown Slowdown
+	// Unsteady: it is paused now and then, though perhaps too little to call that its Trouble.
+	Unsteady bool
 }
 
 // Complaint says who gets no rows, or too few, from a relay of the same region.
@@ -52,7 +61,7 @@ func (r *Report) About(relay string) Complaint {
 
 // Equal reports whether two reports say the same.
 func (r *Report) Equal(other *Report) bool {
-	return r.Ready == other.Ready && r.Trouble == other.Trouble && r.SendsWell == other.SendsWell &&
+	return r.Ready == other.Ready && r.Trouble == other.Trouble && r.SendsWell == other.SendsWell && r.Process == other.Process &&
 		slices.Equal(r.Siblings, other.Siblings) && slices.Equal(r.Complaints, other.Complaints) &&
 		slices.Equal(r.Verdicts, other.Verdicts) && slices.Equal(r.Hearsay, other.Hearsay)
 }
@@ -61,6 +70,7 @@ func (r *Report) Equal(other *Report) bool {
 func (r *Report) Message() *wire.Health {
 	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
 	message.SendsWell = r.SendsWell
+	message.Slowdown, message.Unsteady = float32(r.Process.Slowdown), r.Process.Unsteady
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
 			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
@@ -73,6 +83,10 @@ func (r *Report) Message() *wire.Health {
 func ReportFrom(message *wire.Health) *Report {
 	report := &Report{Siblings: message.Siblings, Ready: message.Ready, Verdicts: message.Verdicts, Hearsay: message.Hearsay}
 	report.SendsWell = message.SendsWell
+	report.Process.Unsteady = message.Unsteady
+	if message.Slowdown > 0 { // which rules out NaN
+		report.Process.Slowdown = Slowdown(message.Slowdown)
+	}
 	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
 		report.Trouble = cause
 	}

@@ -26,6 +26,7 @@ type checkups struct {
 	relays map[string]bool
 
 	paused, budgetLowered atomic.Bool
+	process               atomic.Pointer[health.Process]
 	findings              atomic.Pointer[findings]
 }
 
@@ -45,6 +46,7 @@ func (h *checkups) init(options Options) {
 	h.neighbourhood = health.NewNeighbourhood(options.Target)
 	h.sendsSlowly = health.NewSymptom(health.Patience(options.Target))
 	h.relays = map[string]bool{}
+	h.process.Store(&health.Process{})
 	h.findings.Store(&findings{report: &health.Report{}})
 }
 
@@ -57,6 +59,9 @@ func (n *Node) WatchRelays(names []string) {
 
 // SetPaused says whether the node's process keeps being stopped, which only its driver can tell.
 func (n *Node) SetPaused(paused bool) { n.checkups.paused.Store(paused) }
+
+// SetProcess says how well the node's machine lets it run.
+func (n *Node) SetProcess(process health.Process) { n.checkups.process.Store(&process) }
 
 // NoteLoweredBudget says that a budget has just been lowered. Until the bytes that were in flight
 // fit the new one, some connections stand still while others do not, through nobody's fault.
@@ -161,9 +166,11 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 		h.judge.Excuse(now + budget.Window + 2*health.Patience(n.options.Target))
 	}
 	h.judge.Step(now, all.remoteRelays)
+	process := *h.process.Load()
+	h.neighbourhood.SetSlowdown(process.Slowdown)
 	h.neighbourhood.Observe(now, relays, all.localRelays)
 
-	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays)}
+	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays), Process: process}
 	report.SendsWell = health.SendsWell(all.remoteRelays, all.localRelays)
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
 	report.Ready = len(report.Complaints) > 0 && n.isReady(now)

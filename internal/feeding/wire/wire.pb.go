@@ -197,6 +197,8 @@ type Health struct {
 	Verdicts      []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	Hearsay       []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
 	SendsWell     bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
+	Slowdown      float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	Unsteady      bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,20 @@ func (x *Health) GetHearsay() []string {
 func (x *Health) GetSendsWell() bool {
 	if x != nil {
 		return x.SendsWell
+	}
+	return false
+}
+
+func (x *Health) GetSlowdown() float32 {
+	if x != nil {
+		return x.Slowdown
+	}
+	return 0
+}
+
+func (x *Health) GetUnsteady() bool {
+	if x != nil {
+		return x.Unsteady
 	}
 	return false
 }
@@ -2942,7 +2958,7 @@ const file_wire_proto_rawDesc = "" +
 	"backlogged\x12\x17\n" +
 	"\aheld_ms\x18{ \x01(\rR\x06heldMs\x12\x18\n" +
 	"\apadding\x18z \x01(\fR\apadding\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\"\xe2\x01\n" +
+	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\"\x9a\x02\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -2953,7 +2969,9 @@ const file_wire_proto_rawDesc = "" +
 	"\bverdicts\x18\x05 \x03(\tR\bverdicts\x12\x18\n" +
 	"\ahearsay\x18\x06 \x03(\tR\ahearsay\x12\x1d\n" +
 	"\n" +
-	"sends_well\x18\a \x01(\bR\tsendsWell\"\xa5\x01\n" +
+	"sends_well\x18\a \x01(\bR\tsendsWell\x12\x1a\n" +
+	"\bslowdown\x18\b \x01(\x02R\bslowdown\x12\x1a\n" +
+	"\bunsteady\x18\t \x01(\bR\bunsteady\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12 \n" +

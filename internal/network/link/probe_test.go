@@ -27,3 +27,20 @@ func TestProbesFillAPacketAndTakeASmallPartOfTheRate(t *testing.T) {
 		t.Errorf("probes took %.2f of the rate", part)
 	}
 }
+
+func TestAProbeIsEchoedWithAFullPacketAndAnEchoIsNot(t *testing.T) {
+	var sick, well atomic.Bool
+	sick.Store(true)
+	origin, relay := prober{wanted: &sick}, prober{wanted: &well}
+	turn := budget.Turn{Bytes: 1448, Unit: 1448, Rate: 4000}
+	relay.notice(origin.next(0, nil, turn))
+	echo := relay.next(0, nil, turn)
+	if len(echo) < turn.Unit {
+		t.Fatalf("the echo has %d bytes", len(echo))
+	}
+	sick.Store(false)
+	origin.notice(echo)
+	if len(origin.next(time.Minute, nil, turn)) > 0 || len(relay.next(time.Minute, nil, turn)) > 0 {
+		t.Error("the padding goes on, though nobody probes")
+	}
+}

@@ -120,6 +120,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity) erro
 	s.peer.SetDispatcher(workers)
 	return readFrames(s.socket.stream(), func(frame []byte) error {
 		began := clock.Now()
+		s.prober.notice(frame)
 		err := s.peer.Receive(began, frame)
 		workers.frameRead(began, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only

@@ -3,10 +3,13 @@ package origin
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/machine/cpu"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -23,6 +26,8 @@ import (
 type checkup struct {
 	origin     *origin
 	recorder   fitness.Recorder
+	cpuMeter   cpu.Meter
+	cpuUse     health.CPUUse
 	judge      *fitness.Judge
 	publishers atomic.Int32
 	// groupAges is set before the first tick.
@@ -48,6 +53,8 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	vitals := c.recorder.Take(exchange.TakeProgress(), cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
 	vitals.Ages = c.groupAges(now)
 	vitals.Holders = holdersIn(cluster.WithImporters(c.origin.replica.Catalog()))
+	ran, waited := c.cpuMeter.Take()
+	vitals.Slowdown = c.cpuUse.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
 	reports := node.FitnessOfOthers(now)
 	own := c.judge.Step(now, vitals, reports)
 	node.SetFitness(own)

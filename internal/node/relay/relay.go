@@ -144,7 +144,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
 	tasks.Go(func() error { r.catalog.keepSaved(ctx); return nil })
 	tasks.Go(func() error { r.holdShare(ctx); return nil })
-	tasks.Go(func() error { watchPauses(ctx, r.node.Replica.SetPaused); return nil })
+	tasks.Go(func() error { watchProcess(ctx, r.node.Replica.Node); return nil })
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })

@@ -4,23 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/cpu"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-// pausedShare is how much of its time a relay must lose to pauses before it says so.
-const pausedShare = 1.0 / 3
+const (
+	// pausedShare is how much of its time a relay must lose to pauses before it says so.
+	pausedShare = 1.0 / 3
+	// A relay that loses unsteadyShare is not well enough to show that a paused sibling is sick.
+	unsteadyShare = pausedShare / 2
+)
 
-// watchPauses keeps tell informed of whether the process keeps being stopped, until ctx ends.
-func watchPauses(ctx context.Context, tell func(paused bool)) {
-	var pauses health.Pauses
+// watchProcess keeps a node informed of whether its process keeps being stopped, or is short of CPU, until ctx ends.
+func watchProcess(ctx context.Context, node *replica.Node) {
+	var (
+		pauses   health.Pauses
+		meter    cpu.Meter
+		use      health.CPUUse
+		measured time.Duration
+	)
 	for range clock.Ticks(ctx, 50*time.Millisecond) {
-		pauses.Ran(clock.Now())
-		tell(pauses.Share() >= pausedShare)
+		now := clock.Now()
+		pauses.Ran(now)
+		node.SetPaused(pauses.Share() >= pausedShare)
+		if now-measured >= time.Second {
+			measured = now
+			ran, waited := meter.Take()
+			slowdown := use.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
+			node.SetProcess(health.Process{Slowdown: slowdown, Unsteady: pauses.Share() >= unsteadyShare})
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 )
 
@@ -56,6 +57,7 @@ type node struct {
 	// wastesBytes says that what it delivers moves no frontier.
 	wastesBytes bool
 	runs        time.Duration // in each second
+	slowdown    health.Slowdown
 	sample      fitness.Sample
 }
 
@@ -135,6 +137,7 @@ func (s *site) runSecond(n *node, led []int, others map[string]*fitness.Report) 
 		}
 	}
 	vitals := n.recorder.Take(connections, budgets, 8*s.egress)
+	vitals.Slowdown = n.slowdown
 	vitals.Ages = map[string][]time.Duration{"asia": slices.Clone(s.ages[:])}
 	report := n.judge.Step(s.now+time.Second, vitals, others)
 	if report.State == fitness.Sick && n.report.State != fitness.Sick {

@@ -105,7 +105,8 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		peers = append(peers, others[name])
 	}
-	j.countDepositions(now, own.Deposed)
+	pausedByOverload := own.Running < steady && isOverloaded(own, peers)
+	j.countDepositions(now, own.Deposed && !pausedByOverload)
 	j.observe(now, own, peers)
 
 	evidence, hasSymptom := j.lastingSymptom()
@@ -141,20 +142,27 @@ func (j *Judge) countDepositions(now time.Duration, deposed bool) {
 
 // observe updates every symptom. Those of which there is no news, such as a link that nobody has now, fade.
 func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
+	overloaded := isOverloaded(own, peers)
 	findings := map[string]finding{
-		"pauses":      examineRunning(own, peers),
+		"pauses":      examineRunning(own, peers, overloaded),
+		"cpu":         examineCPU(own, j.state, peers),
 		"contact":     examineContact(own, peers),
 		publishers:    examinePublishers(own, peers),
 		"depositions": examineDepositions(len(j.depositions), peers),
 	}
 	for _, w := range waits {
-		findings[w.name] = w.examine(own, peers)
+		findings[w.name] = w.examine(own, peers, overloaded)
 	}
 	for region, found := range examineLinks(own, j.state, peers, j.loneWitnessWeight(now, peers)) {
+		if overloaded && found.severity > 0 && (own.Running < steady || !deliversFarLess(region, own, peers)) {
+			found = finding{severity: health.Absent / 4}
+		}
 		findings["link to "+region] = found
 	}
 	for region, found := range j.frontiers.examine(now, own, peers) {
-		findings["frontier in "+region] = found
+		if !overloaded {
+			findings["frontier in "+region] = found
+		}
 	}
 	j.examineHolders(findings, own, peers, j.loneWitnessWeight(now, peers))
 	for name := range findings {

@@ -58,7 +58,7 @@ const (
 
 // examine compares a node's wait with the mean of the others'. A sick node does
 // not count, since its waits may be short only because it has no work.
-func (w wait) examine(own Vitals, peers []*Report) finding {
+func (w wait) examine(own Vitals, peers []*Report, overloaded bool) finding {
 	var sum, count time.Duration
 	for _, peer := range peers {
 		if peer.State != Sick {
@@ -70,7 +70,11 @@ func (w wait) examine(own Vitals, peers []*Report) finding {
 		return absent
 	}
 	ownWait, theirs := w.of(own), sum/count
-	if ownWait <= max(w.harmless, muchLonger*(theirs+unseenWait)) {
+	harmless := w.harmless
+	if overloaded {
+		harmless *= 3
+	}
+	if ownWait <= max(harmless, muchLonger*(theirs+unseenWait)) {
 		return absent
 	}
 	severity := min(float64(ownWait)/float64(w.grave), health.Present)
@@ -78,12 +82,16 @@ func (w wait) examine(own Vitals, peers []*Report) finding {
 }
 
 // examineRunning compares the time for which the node was not paused with the others' mean.
-func examineRunning(own Vitals, peers []*Report) finding {
+func examineRunning(own Vitals, peers []*Report, overloaded bool) finding {
 	var others float64
 	for _, peer := range peers {
 		others += peer.Vitals.Running / float64(len(peers))
 	}
 	if others == 0 {
+		return absent
+	}
+	// Among overloaded nodes, the one with most work is paused most. So the others must run nearly all the time, and it far less.
+	if overloaded && (others < steady || own.Running > 0.6*others) {
 		return absent
 	}
 	// A pause costs more than its length, since it also breaks leases and connections. So it counts double.

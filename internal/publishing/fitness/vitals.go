@@ -11,6 +11,8 @@ import (
 type Vitals struct {
 	// Running is the part of recent time for which its process was not paused.
 	Running float64
+	// Slowdown says how short of CPU it is. The [Recorder] leaves it to its caller.
+	Slowdown health.Slowdown
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
 	// These are the last [Sample]'s.

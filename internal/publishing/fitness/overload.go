@@ -1,0 +1,53 @@
+package fitness
+
+import (
+	"fmt"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+)
+
+// isOverloaded reports whether a node's groups would find no more CPU elsewhere: the healthy nodes are
+// about as short of it, or it is short and already does the work of a sick one. Whichever node took the
+// groups would then fail in its turn. So only evidence that a shortage of CPU cannot explain counts.
+func isOverloaded(own Vitals, peers []*Report) bool {
+	anotherIsSick, leadsMost := false, true
+	for _, peer := range peers {
+		if peer.State != Healthy {
+			anotherIsSick = true
+			continue
+		}
+		if own.Slowdown.SharedWith(peer.Vitals.Slowdown) {
+			return true
+		}
+		leadsMost = leadsMost && own.Share > peer.Vitals.Share
+	}
+	return own.Slowdown > 0 && anotherIsSick && leadsMost
+}
+
+// deliversFarLess reports whether a node gets far fewer bytes to a region than each other leader does.
+// Nodes that are equally short of CPU deliver about as many bytes, however many groups each leads.
+func deliversFarLess(region string, own Vitals, peers []*Report) bool {
+	others := sumPeers(region, peers)
+	if others.leaders == 0 || own.Share == 0 {
+		return true // the finding rests on probes, which take no CPU
+	}
+	link := own.Links[region]
+	return link.Delivered < 0.4*min(others.delivered/float64(others.leaders), link.Due)
+}
+
+// steady is the part of the time for which a process runs if its pauses are too few to explain anything.
+const steady = 0.85
+
+// examineCPU keeps a sick node from its trial for as long as it alone is starved of CPU.
+// That makes no healthy node sick, since one that keeps up all the same does no harm.
+func examineCPU(own Vitals, state State, peers []*Report) finding {
+	if state == Healthy || len(peers) == 0 {
+		return absent
+	}
+	for _, peer := range peers {
+		if !own.Slowdown.FarExceeds(peer.Vitals.Slowdown) {
+			return absent
+		}
+	}
+	return finding{health.Present, fmt.Sprintf("unlike the other origin nodes it is short of CPU, and its work takes %.0f times as long", own.Slowdown)}
+}
