@@ -162,7 +162,11 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 	for _, i := range rand.Perm(len(d.relays)) {
 		next := d.describe()
 		told, err := d.askRelay(ctx, d.relays[i])
-		if err != nil || told.Fingerprint != next.Fingerprint || !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
+		if err != nil || told.Fingerprint != next.Fingerprint {
+			continue
+		}
+		// A host that has no id yet believes any relay, as it did when it joined. Those that it was told of then may all be gone.
+		if own != clusterid.None && !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
 		next.Tables, next.Relays = told.Tables, told.Relays
