@@ -131,6 +131,9 @@ func (j *Judge) compareAtHolders(holders Holders, own Vitals, peers []*Report, l
 	for _, relay := range holders.Relays {
 		connection, exists := own.Connections[relay]
 		if exists && !connection.New && !connection.fails() {
+			if j.state == Sick && !connection.carries() {
+				return finding{severity: health.Absent / 20} // no probe has passed yet, so this shows next to nothing
+			}
 			return finding{severity: health.Absent / 2} // a connection that keeps breaking has its good seconds
 		}
 		delivered += connection.Delivered
