@@ -40,12 +40,12 @@ type Pacer struct {
 	shift shift
 
 	// cores has an element for each core that is taken; see TakeCore.
-	cores chan struct{}
+	cores atomic.Pointer[chan struct{}]
 }
 
 // NewPacer returns a pacer for a cluster with the given staleness target.
 func NewPacer(target time.Duration) *Pacer {
-	return &Pacer{shift: shift{target: target}, cores: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))}
+	return &Pacer{shift: shift{target: target}}
 }
 
 // Core is the right to keep one core busy. The zero value is none.
@@ -57,8 +57,23 @@ func (p *Pacer) TakeCore() Core {
 	if p == nil || !p.serving(clock.Now()) {
 		return Core{}
 	}
-	p.cores <- struct{}{}
-	return Core{p.cores}
+	cores := p.currentCores()
+	cores <- struct{}{}
+	return Core{cores}
+}
+
+// currentCores returns a semaphore with room for all cores but one. It is replaced when the process gains
+// or loses cores, as when its container is resized. Work that holds or awaits the old one finishes on it.
+func (p *Pacer) currentCores() chan struct{} {
+	room := max(runtime.GOMAXPROCS(0)-1, 1)
+	for {
+		current := p.cores.Load()
+		if current != nil && cap(*current) == room {
+			return *current
+		}
+		replacement := make(chan struct{}, room)
+		p.cores.CompareAndSwap(current, &replacement)
+	}
 }
 
 // Release gives the core back. It does nothing the second time.

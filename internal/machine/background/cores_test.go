@@ -1,0 +1,23 @@
+package background
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+func TestLookupsKeepACoreWhenTheProcessLosesSome(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	pacer := NewPacer(time.Minute)
+	pacer.LookedUp(clock.Now() + time.Hour)
+	before := pacer.TakeCore()
+
+	runtime.GOMAXPROCS(2)
+	after := pacer.TakeCore()
+	before.Release()
+	if free := cap(after.of) - len(after.of); free != 0 {
+		t.Errorf("with one of two cores taken, background work may take %d more", free)
+	}
+}
