@@ -119,9 +119,15 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity) erro
 	defer workers.close()
 	s.peer.SetDispatcher(workers)
 	return readFrames(s.socket.stream(), func(frame []byte) error {
+		// A relay imports over several connections, which together could take every core from its lookups.
+		var core background.Core
+		if s.socket.permit != nil {
+			core = pacer.TakeCore()
+		}
 		began := clock.Now()
 		s.prober.notice(frame)
 		err := s.peer.Receive(began, frame)
+		core.Release()
 		workers.frameRead(began, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
