@@ -32,3 +32,15 @@ Under lookups, garbage may just fill the gaps that they used to leave. The idle 
 
 The program's file is 20 MB of it. We could have dropped those pages from the count, but they would have stayed in the page cache. Entries of six bytes
 would save 0.009 at every size. They would have to read records to split a segment, and to tell more keys apart, and we did not build them.
+
+## At 2 GB, under writes
+
+Three runs on 32 cores, with TLS, lookups and 100,000 rows a second. The peaks are from a sample every 2 s, the first load included.
+
+| | under writes | peak | 5d53c00 |
+|---|---|---|---|
+| a plain host | 1.143 to 1.145 | 1.147, 1.148, 1.147 | 1.127, with a peak of 1.128 |
+| a relay that serves, with 10 hosts | 1.166 to 1.179 | 1.170, 1.181, 1.179 | a peak of 1.39 to 1.40, with 2 hosts and no lookups |
+
+Both targets are met, the host's narrowly: it has grown by 0.017, and rows have gained a checksum in between. Our own time limit ended one of the new runs before its last part, and all three
+of the old ones during or just after their writes. The old and the new cluster ran side by side. At 256 MB with 21 hosts a relay took 1.43 to 1.49, and a plain host 1.27 to 1.30.

@@ -64,3 +64,15 @@ Our first test of this passed without the rule. Its model had 600 rows, and so s
 
 **Not done.** A host of an older release is sent raw rows from a feed of its own, which costs its relay more than the shared feed did, until it is upgraded. Dense layers are still queued for each receiver.
 No run has had a real card at its limit.
+
+## On a quiet machine
+
+`RegionCPU` with `-size 224 -speed 100`, which is 175,000 rows a second, on 32 cores with nothing else on them. Old and new took turns. The new code lacks [two later savings](waking-up.md), 9a93780 and 248db03.
+
+| µs for each row that enters | both relays | each host adds | a plain host |
+|---|---|---|---|
+| 5d53c00 | 10.24, 9.98, 10.10 | 0.79, 0.81, 0.80 | 2.82, 2.84, 2.89 |
+| coded blocks, exact | 7.23, 7.77, 7.60 | 0.51, 0.50, 0.56 | 2.41, 2.51, 2.45 |
+| `auto` | 7.53, 6.71, 7.38 | 0.46, 0.42, 0.41 | 2.64, 2.37, 2.54 |
+
+The relays take a quarter less than they did, and a host an eighth less. Both targets are missed, so a busy neighbour was not the reason.

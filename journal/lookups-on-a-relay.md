@@ -1,7 +1,7 @@
 # Lookups on a host that also imports
 
 **The problem.** The p99 of lookups on a relay that serves may be 1.5 times a plain host's, with 21 hosts on the shard and 100,000 rows a second entering.
-**We have not been able to show that it is.** What follows is what we changed, why, and what the measurements can bear.
+**It is not: on a full link it is about 2.7 times.** What follows is what we changed, why, and what the measurements can bear.
 
 ## What we changed
 
@@ -40,3 +40,23 @@ It then used up to 1.8 of its two cores, and up to 2.3 times its rows in memory,
 
 **What failed.** We kept the cores from sleeping with loops of the lowest priority, hoping for quicker wake-ups. The p99 went to 100 ms and more. That is the void run.
 Our first runs would have measured nothing: the benchmark's rows were noise, which crosses raw and needs no decoding.
+
+## On a quiet machine
+
+Later we had 32 cores with nothing else on them, for 21 hosts at about 100,000 rows a second. Each figure is a run: the relay's p99 over the plain host's, and below it the relay's own in ms.
+
+| | no writes | a link with room | a full link | that, with one relay down |
+|---|---|---|---|---|
+| as it was (047c05f), two rounds of 3 s | 1.16, 1.34, 1.18 | 2.89, 2.72, 2.25 | 2.32, 1.75, 2.52 | 2.58, 3.30, 2.45 |
+| | | 20.4, 20.3, 17.0 | 8.3, 7.3, 7.7 | 11.9, 15.5, 8.2 |
+| turns follow the number of cores, one round | 0.86, 1.28 | 2.18, 1.49 | 3.32, 2.93 | 2.97, 1.66 |
+| | | 16.1, 19.7 | 7.8, 7.4 | 10.0, 9.2 |
+| **importing takes turns too**, one round | 1.33, 1.05, 1.12 | 1.50, 1.33, 2.39 | 3.56, 2.74, 2.57 | 1.86, 1.32, 1.76 |
+| | | 10.3, 9.9, 14.5 | 8.6, 6.0, 8.6 | 7.6, 5.9, 7.9 |
+
+The first line is from another machine of the same kind. The 1.49 is from a turn in which the hypervisor held cores back, and the plain host's p99 doubled.
+
+The number of turns was fixed when a relay started. Here it started on eight cores and was then moved to two, so its senders still ran seven at a time. We took that
+for the cause, and fixing it changed little. Making the connections from the origin take turns as well cut the relay's p99 by about a third in two columns.
+**It did nothing on a full link, which is production's case, and we do not know why.** The ratio there is no better than before, and may be worse.
+We have not profiled it, nor tried a relay with more than two cores. The price is that a relay of two cores imports and forwards on one while lookups arrive. It kept pace.
