@@ -71,7 +71,18 @@ A second reader, who was asked to break it, found five holes that those seeds ha
 | A row that a renewal's comparison had spilled was taken back before the first `Progress` looked for spilled rows. | Whatever raises the fence also cancels the renewal. |
 
 Random faults with one such leader did not find the second in 100 seeds, so it has a scripted story. Writing that showed that the simulation's cut from a site to one node had never blocked anything.
-One hole is left to the operator: relays that are given a link to
-another region before the origin knows of it. Recording the links in the catalog would close that.
+
+A sixth hole was at first left to the operator: a relay that was given a link to another region before the origin knew of it could import rows that no proof covered.
+
+| option | verdict |
+|---|---|
+| Document the order of restarts | What we had. A slip of the hand could break promise 2. |
+| Switch the proof off | Safe, but gives up all of the gain above. |
+| Record direct regions in the catalog, and let them go both ways | Becoming direct needs the word of every relay, even a dead one, that it has stopped importing. Not built. |
+| **Record them, and let a region only leave that state** | Chosen: `catalog/direct.go`. A catalog of any age that lets neighbours feed a region is right. |
+
+We expected to make leaders stop proving. But the catalog already travels ahead of every Progress, so the relay discards the proof, and the origin's feeds are unchanged.
+The price is that the regions of an upgraded cluster never get the fast restore. Two cases still rest on the files: a relay of an earlier release ignores the record,
+and an origin that is restored from a backup older than a region's first link takes that region to be direct, until most of its files have the link.
 
 An absent row is answered with the frontier as its version. We nearly missed that the frontier itself must not go backward either.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -31,6 +33,7 @@ func newFullDirectWorld(t *testing.T, seed uint64) *world {
 	w.regions = w.regions[:1]
 	w.mesh, w.rate, w.auditEvery = false, 3000, 0
 	w.logsElections = true
+	w.log = append(w.log, entry{catalog: w.catalogWithoutRelays()})
 	w.plan = w.newPlan(0)
 	if seed%4 != 0 {
 		w.options.FeedMemory = 1 << 30 // a feed that spills proves nothing
@@ -200,4 +203,40 @@ func (w *world) maybeChangeLeader() {
 			w.start(old)
 		}
 	})
+}
+
+// The relays have been restarted with links between the regions, and the origin nodes have not.
+func TestRelaysUseNoNewLinkUntilTheOriginHasRecordedIt(t *testing.T) {
+	w := newWorld(t, 1)
+	for seed := uint64(2); !w.mesh || len(w.regions) < 2; seed++ {
+		w = newWorld(t, seed)
+	}
+	w.recordRelays()
+	w.membership.file.Direct = map[string]catalog.Directness{"east": {}}
+	fedByNeighbour := func() bool {
+		for _, n := range []*node{w.relay("east", 0), w.relay("east", 1)} {
+			for held := range n.replica.Copies {
+				if in := held.RemoteInbound(); in != nil && in.Peer.Remote.Role == replica.Relay && in.Receiver.State() != feed.Opening {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	w.run(target, w.train)
+	w.cutFor([2]string{home, "east"}, 3*bound)
+	w.run(bound, w.train, func() {
+		if fedByNeighbour() {
+			w.fatalf("another region feeds east, which is recorded as direct")
+		}
+	})
+
+	w.heal()
+	w.membership.file.Direct = nil
+	w.run(target, w.train)
+	w.cutFor([2]string{home, "east"}, bound)
+	w.run(bound/2, w.train)
+	if !fedByNeighbour() {
+		w.fatalf("no other region feeds east, though the origin's files have its links")
+	}
 }

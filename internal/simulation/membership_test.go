@@ -38,13 +38,24 @@ type relayReport struct {
 	first, last time.Duration
 }
 
+// catalogWithoutRelays has the world's tables, its bound and its direct regions.
+func (w *world) catalogWithoutRelays() *catalog.Catalog {
+	c := &catalog.Catalog{Tables: map[string]row.Table{}, Settings: catalog.Settings{Bound: bound, Relays: map[string]placement.List{}}}
+	for _, name := range []string{"items", "users", "layers"} {
+		c.Tables[name] = w.rows[slices.IndexFunc(w.rows, func(h *history) bool { return h.table.Named(name) })].table
+	}
+	if !w.mesh {
+		c.Direct = map[string]catalog.Directness{}
+		for _, region := range w.regions {
+			c.Direct[region] = catalog.Directness{}
+		}
+	}
+	return c
+}
+
 // recordRelays gives the world a catalog, and spare machines that are not running yet.
 func (w *world) recordRelays() {
-	file := &catalog.Catalog{Tables: map[string]row.Table{}, Settings: catalog.Settings{Bound: bound, Relays: map[string]placement.List{}}}
-	for _, name := range []string{"items", "users", "layers"} {
-		file.Tables[name] = w.rows[slices.IndexFunc(w.rows, func(h *history) bool { return h.table.Named(name) })].table
-	}
-	w.membership = &membership{file: file, reports: map[string]relayReport{}, restored: map[[2]uint64]bool{}}
+	w.membership = &membership{file: w.catalogWithoutRelays(), reports: map[string]relayReport{}, restored: map[[2]uint64]bool{}}
 	for _, region := range w.regions {
 		for i := 2; i < relayMachines; i++ {
 			w.add(replica.Relay, region, i)

@@ -30,6 +30,7 @@ type Options struct {
 	MeshRegions []string
 	// DirectRegions lists the regions that no other region can feed. Their sessions wait for a note to be
 	// committed (lease.go), so the driver must put what TakeNote returns in the log.
+	// This list only says where to offer a proof. Relays go by the catalog in accepting it.
 	DirectRegions []string
 }
 

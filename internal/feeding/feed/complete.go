@@ -16,7 +16,7 @@ import (
 //
 // # From the origin
 //
-// Where a region is fed by the origin alone, the leader's feed can tell. Its belief is the sum of all that it has
+// Where a region is fed by the origin alone (model/catalog/direct.go), the leader's feed can tell. Its belief is the sum of all that it has
 // sent, and each session begins by checking that belief against the receiver. What the belief cannot account for is
 // put behind a fence: a version that the receiver's frontier must reach, which it can only do by holding those rows.
 //

@@ -12,8 +12,9 @@ import (
 func (c *relayCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 	asOf, complete := in.Receiver.Complete()
 	switch {
-	case !complete || slices.Contains(c.node.options.MeshRegions, c.Options.Self.Site):
+	case !complete || !c.Node.Catalog().IsDirect(c.Options.Self.Site):
 		// Where other regions may send too, no one sender knows all that was sent.
+		// The catalog came ahead of this Progress, so it is no older than the sender's.
 	case in.Peer.Local():
 		c.BecomeRestored()
 	case in.Peer.Remote.Role == replica.Origin && asOf >= c.Started():
@@ -36,7 +37,9 @@ func (c *relayCopy) HandleDamage(now time.Duration) {
 // Hurrying the frontier holds back the region's hot rows, so it is not asked for sooner.
 func (c *relayCopy) waitsForFrontier(now time.Duration) bool {
 	const chance = 2 * gather
-	return !c.Restored() && (now-c.Started() >= chance || slices.Contains(c.node.options.MeshRegions, c.Options.Self.Site))
+	site := c.Options.Self.Site
+	hopeless := slices.Contains(c.node.options.MeshRegions, site) || c.Node.Catalog().IsMeshed(site)
+	return !c.Restored() && (now-c.Started() >= chance || hopeless)
 }
 
 // passOnCompleteness tells the sessions inside the region that had begun by a time as of which this copy is complete.

@@ -94,9 +94,12 @@ func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	})
 }
 
-// Admit feeds any relay, and the hosts of this region. Hosts never talk across regions.
+// Admit feeds the relays and hosts of this region, and the relays of meshed regions. Hosts never talk across regions.
 func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe, _ history.Position) bool {
-	return peer.Remote.Role == replica.Relay || peer.Remote.Role == replica.Host && peer.Local()
+	if !peer.Local() {
+		return peer.Remote.Role == replica.Relay && c.mayExportTo(peer.Remote.Site)
+	}
+	return peer.Remote.Role == replica.Relay || peer.Remote.Role == replica.Host
 }
 
 // HandleHurry passes a request from this region on to the site that we import from, on the next tick.

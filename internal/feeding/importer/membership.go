@@ -3,6 +3,8 @@ package importer
 import (
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/share"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 )
@@ -13,12 +15,30 @@ func (c *relayCopy) mayImport() bool {
 	return slices.Contains(c.Holders().Importers, c.Options.Self.Name)
 }
 
+// mayImportFrom keeps the rows of other regions out of one that is not meshed; see model/catalog/direct.go.
+// A relay that has no catalog may ask, since the sender checks too, and sends its catalog ahead of any row.
+func (c *relayCopy) mayImportFrom(peer *replica.Peer) bool {
+	recorded := c.Node.Catalog()
+	return peer.Remote.Role == replica.Origin || recorded == nil || recorded.IsMeshed(c.Options.Self.Site)
+}
+
+// mayExportTo is the same rule, at the sender. A proof of freshness comes with the origin's
+// catalog, so a copy that has had the one without the other knows that no region is direct yet.
+func (c *relayCopy) mayExportTo(region string) bool {
+	recorded := c.Node.Catalog()
+	if recorded == nil {
+		return c.AsOf() != frontier.Never
+	}
+	return recorded.IsMeshed(region)
+}
+
 // followCatalog runs before the relay takes in the rows that came with a new catalog. One that is leaving must stop
 // importing there and then, and not on its next tick: restarted hosts rely on it. See rule 1 in model/placement/change.go.
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
 	for base := range n.Copies {
 		base.Lock()
-		if in := base.RemoteInbound(); in != nil && !base.Policy.(*relayCopy).mayImport() {
+		c := base.Policy.(*relayCopy)
+		if in := c.RemoteInbound(); in != nil && (!c.mayImport() || !c.mayImportFrom(in.Peer)) {
 			in.Unsubscribe()
 		}
 		base.Unlock()

@@ -63,7 +63,9 @@ func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer
 
 // chooseImport keeps one session with another site, if this relay is the region's importer.
 func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
-	offers := func(peer *replica.Peer) bool { return !peer.Local() && peer.Offered().Feeds.Has(c.ID) }
+	offers := func(peer *replica.Peer) bool {
+		return !peer.Local() && peer.Offered().Feeds.Has(c.ID) && c.mayImportFrom(peer)
+	}
 	current := c.RemoteInbound()
 	view := route.View{
 		Age: c.roughAge(now), Source: c.route.Current(),

@@ -133,7 +133,9 @@ func (c *cluster) start(name string, image []byte) {
 		c.check(n.imager().Load(c.now, bytes.NewReader(image)))
 	}
 	if n.exporter != nil {
-		n.replica.Learn(&catalog.Catalog{Tables: map[string]row.Table{"items": items}, Settings: catalog.Settings{Bound: bound}})
+		n.replica.Learn(&catalog.Catalog{Tables: map[string]row.Table{"items": items}, Settings: catalog.Settings{
+			Bound: bound, Direct: map[string]catalog.Directness{region: {}},
+		}})
 		c.leader = cmp.Or(c.leader, name)
 		n.exporter.Copy(0).SetLeading(name == c.leader)
 		c.applyLog(n)

@@ -78,7 +78,7 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 	onCourse := slices.Equal(wanted, m.Goal())
 	switch {
 	case m.Stage == Leaving:
-		if evidence.allLogged(m.Since) && (!onCourse || m.handedOver(evidence)) {
+		if evidence.AllLogged(m.Since) && (!onCourse || m.handedOver(evidence)) {
 			m.Floors = evidence.floors()
 			return enter(Settled, m.Relays, nil)
 		}
@@ -86,7 +86,7 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 		return enter(Settled, m.Relays, nil)
 	case !onCourse:
 		return enter(Announced, m.Relays, wanted)
-	case m.Stage == Announced && evidence.allLogged(m.Since):
+	case m.Stage == Announced && evidence.AllLogged(m.Since):
 		return enter(Joining, m.Relays, m.Other)
 	case m.Stage == Joining && m.Awaited(evidence).none():
 		return enter(Leaving, m.Other, m.Relays)
@@ -106,7 +106,8 @@ func (l List) updatedFrom(newer List) List {
 	return updated
 }
 
-func (e Evidence) allLogged(revision uint64) bool {
+// AllLogged reports whether every group has logged a revision of the catalog.
+func (e Evidence) AllLogged(revision uint64) bool {
 	return e.Groups != nil && !slices.ContainsFunc(e.Groups, func(group Logged) bool { return group.Revision < revision })
 }
 
