@@ -99,7 +99,12 @@ func (g *Gate) SetShare(now time.Duration, share Share) {
 }
 
 func (g *Gate) applyShare() {
-	g.eachLimit(func(l *limit) { l.setRate(g.share.of(l.budget)) })
+	for site, link := range g.links {
+		link.setRate(g.share.On(site).of(link.budget))
+	}
+	if g.egress != nil {
+		g.egress.setRate(g.share.of(g.egress.budget))
+	}
 }
 
 func (g *Gate) eachLimit(visit func(*limit)) {

@@ -31,6 +31,18 @@ type Share struct {
 	Until time.Duration
 	// Kept is a further fraction, which never lapses.
 	Kept float64
+	// Subleased is added to the Fraction on the link to each site, and lapses with it. It is negative where
+	// the node has granted some of its Fraction to another. A site that has an egress budget must not use it.
+	Subleased map[string]float64
+}
+
+// On returns the share of the link to one site.
+func (s Share) On(site string) Share {
+	if s.Fraction > 0 {
+		s.Fraction = max(0, s.Fraction+s.Subleased[site])
+	}
+	s.Subleased = nil
+	return s
 }
 
 // of returns the share's bytes a second, out of a budget in bits a second.

@@ -10,6 +10,7 @@
 package importer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -84,4 +85,22 @@ func (n *Node) afterTick(now time.Duration) {
 	for base := range n.Copies {
 		base.Policy.(*relayCopy).countOwnLookups(now)
 	}
+	if slices.Contains(n.options.MeshRegions, n.options.Self.Site) {
+		n.Loans.SetLoad(n.forwarded())
+	}
+}
+
+// forwarded counts the partitions that the relay feeds to each other site.
+func (n *Node) forwarded() map[string]uint32 {
+	counts := map[string]uint32{}
+	for base := range n.Copies {
+		base.RLock()
+		for _, out := range base.Outbound {
+			if !out.Peer.Local() {
+				counts[out.Peer.Remote.Site]++
+			}
+		}
+		base.RUnlock()
+	}
+	return counts
 }

@@ -20,8 +20,8 @@ import "time"
 const (
 	// Term spans a long round trip, and the waits for a ping and for its answer.
 	Term = 2 * time.Second
-	// bond is how long a voter is held to its word, with a margin for the clocks' rates.
-	bond = Term + Term/100
+	// Bond is how long a voter is held to its word, with a margin for the clocks' rates.
+	Bond = Term + Term/100
 
 	// Kept is the part of its share that a relay needs no backing for, and never
 	// lends. It is enough to acknowledge a little more than its share of the link the other way.
@@ -46,7 +46,7 @@ type Vote struct {
 
 // NewVote returns the vote of a node that became a voter at some time. It backs
 // nobody until all that an earlier voter, or its own last life, promised has lapsed.
-func NewVote(since time.Duration) *Vote { return &Vote{until: since + bond, wanted: since} }
+func NewVote(since time.Duration) *Vote { return &Vote{until: since + Bond, wanted: since} }
 
 // ForOwner reports whether the voter backs a request that came from the owner at some time.
 func (v *Vote) ForOwner(asked time.Duration) bool {
@@ -56,13 +56,13 @@ func (v *Vote) ForOwner(asked time.Duration) bool {
 
 // ForBorrower is the same for the borrower, which comes second.
 func (v *Vote) ForBorrower(asked time.Duration) bool {
-	return asked >= v.wanted+bond && v.back(borrower, asked)
+	return asked >= v.wanted+Bond && v.back(borrower, asked)
 }
 
 func (v *Vote) back(asker party, asked time.Duration) bool {
 	if v.backed != asker && asked < v.until {
 		return false
 	}
-	v.backed, v.until = asker, max(v.until, asked+bond)
+	v.backed, v.until = asker, max(v.until, asked+Bond)
 	return true
 }

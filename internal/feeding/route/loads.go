@@ -11,8 +11,8 @@ import (
 //
 // The cost of a plan is the sum of load²/budget, which is least when loads are
 // in proportion to budgets. The sum is over shares of links, not whole links,
-// because a share cannot be lent: a group's leader has only its groups' part of
-// a link from the origin, and a relay only its own part of a link between regions.
+// because a group's leader has only its groups' part of a link from the
+// origin, and a shard's relays only their own parts of a link between regions.
 type loads struct {
 	Topology
 	egress link
@@ -23,13 +23,23 @@ type loads struct {
 // link is the load on each way of dividing one budget.
 type link struct {
 	price     int64     // in inverse proportion to the budget
-	divisions [][]int64 // the partitions on each share
+	divisions []division
+}
+
+// division is one way of dividing a budget.
+type division struct {
+	loads []int64 // the partitions on each share
+	// discount divides its cost. It is 1 unless the shares are not binding.
+	discount int64
 }
 
 const (
 	// unitPrice is that of the widest link. A price is capped so that costs cannot overflow.
 	unitPrice = 1 << 10
 	maxPrice  = 1 << 30
+	// pooledDiscount is for the shares of a shard's relays. They sublease most of what they can spare
+	// to each other, so evening them out is worth little, and not worth a second copy out of the origin.
+	pooledDiscount = 8
 )
 
 func newLoads(t Topology) *loads {
@@ -44,7 +54,7 @@ func newLoads(t Topology) *loads {
 			l.price = int64(min(math.Round(widest/budget*unitPrice), maxPrice))
 		}
 		for _, count := range shares {
-			l.divisions = append(l.divisions, make([]int64, count))
+			l.divisions = append(l.divisions, division{loads: make([]int64, count), discount: 1})
 		}
 		return l
 	}
@@ -53,42 +63,51 @@ func newLoads(t Topology) *loads {
 		l.direct = append(l.direct, newLink(from.Inbound[t.Origin], t.Groups, t.Nodes))
 		var onward []link
 		for _, to := range t.Regions {
-			onward = append(onward, newLink(to.Inbound[from.Name], from.Relays, 1))
+			k := newLink(to.Inbound[from.Name], from.Relays, 1)
+			if from.Shards > 1 {
+				k = newLink(to.Inbound[from.Name], from.Relays, 1, from.Shards)
+				k.divisions[0].discount = pooledDiscount
+			}
+			onward = append(onward, k)
 		}
 		l.onward = append(l.onward, onward)
 	}
 	return l
 }
 
-// shares says which share p uses in each of a link's two divisions. From the
+// shares says which share p uses in each of a link's divisions. From the
 // origin those are its group and the node that usually leads that. From a
-// region they are its preferred relay and, for when that is down, the whole link.
-func (l *loads) shares(p partition.ID, source int) [2]int {
+// region they are its preferred relay, the whole link for when that is down, and its shard if there are several.
+func (l *loads) shares(p partition.ID, source int) [3]int {
 	if source == fromOrigin {
-		return [2]int{p.Group(l.Groups), p.Group(l.Groups) % l.Nodes}
+		return [3]int{p.Group(l.Groups), p.Group(l.Groups) % l.Nodes}
 	}
-	if preferred := l.Regions[source].Preferred; preferred != nil {
-		return [2]int{preferred[p], 0}
+	region, shard := l.Regions[source], 0
+	if region.ShardOf != nil {
+		shard = region.ShardOf[p]
 	}
-	return [2]int{p.Relays(l.Groups, l.Regions[source].Relays)[0], 0}
+	if region.Preferred != nil {
+		return [3]int{region.Preferred[p], 0, shard}
+	}
+	return [3]int{p.Relays(l.Groups, region.Relays)[0], 0, shard}
 }
 
 // rise is what one more partition would add to the cost.
-func (k link) rise(shares [2]int) (cost int64) {
+func (k link) rise(shares [3]int) (cost int64) {
 	for i, division := range k.divisions {
-		cost += k.price * int64(len(division)) * (2*division[shares[i]] + 1)
+		cost += k.price * int64(len(division.loads)) * (2*division.loads[shares[i]] + 1) / division.discount
 	}
 	return cost
 }
 
-func (k link) add(shares [2]int, count int64) {
+func (k link) add(shares [3]int, count int64) {
 	for i, division := range k.divisions {
-		division[shares[i]] += count
+		division.loads[shares[i]] += count
 	}
 }
 
 // uses visits each budget that a partition on a path draws on.
-func (l *loads) uses(p partition.ID, on path, visit func(k link, shares [2]int)) {
+func (l *loads) uses(p partition.ID, on path, visit func(k link, shares [3]int)) {
 	for region, source := range on {
 		switch source {
 		case nowhere:
@@ -103,12 +122,12 @@ func (l *loads) uses(p partition.ID, on path, visit func(k link, shares [2]int))
 
 // add puts a partition on a path, or with a count of -1 takes it off.
 func (l *loads) add(p partition.ID, on path, count int64) {
-	l.uses(p, on, func(k link, shares [2]int) { k.add(shares, count) })
+	l.uses(p, on, func(k link, shares [3]int) { k.add(shares, count) })
 }
 
 // cost is what putting a partition on a path would add.
 func (l *loads) cost(p partition.ID, on path) (cost int64) {
-	l.uses(p, on, func(k link, shares [2]int) { cost += k.rise(shares) })
+	l.uses(p, on, func(k link, shares [3]int) { cost += k.rise(shares) })
 	return cost
 }
 

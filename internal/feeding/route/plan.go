@@ -37,6 +37,10 @@ type Region struct {
 	// Preferred has, for each partition, which of the relays usually imports it.
 	// If it is nil, none of them has a shard, and partition.ID.Relays says which.
 	Preferred []int
+	// Shards is how many sets of relays it has, each of which pools its shares of a link.
+	// ShardOf has the set that imports each partition. If it is nil, the relays are all one set.
+	Shards  int
+	ShardOf []int
 	// Inbound is the bits a second of each link into it, by the site at the other end.
 	Inbound map[string]float64
 }
@@ -65,9 +69,23 @@ const rounds = 8
 // NewPlan places each partition in turn on the path that adds least to the links' loads.
 func NewPlan(topology Topology) *Plan {
 	plan := &Plan{topology: topology, paths: make([]path, topology.Partitions), ranks: make([][]int, topology.Partitions)}
+	if topology.sharded() {
+		// Evening out the links and the shards at once ends in plans that no single move or swap improves, and yet are uneven.
+		plan.improve(topology.withDedicatedPairs())
+	}
+	plan.improve(topology)
+	plan.rank()
+	return plan
+}
+
+// improve places the partitions that have no path yet, and moves any that would cost less on another.
+func (plan *Plan) improve(topology Topology) {
 	loads := newLoads(topology)
+	for p, planned := range plan.paths {
+		loads.add(partition.ID(p), planned, 1)
+	}
 	for round, moved := 0, true; moved && round < rounds; round++ {
-		moved = false
+		moved = topology.sharded() && plan.swapPaths(loads)
 		for _, p := range topology.byGroup() {
 			old := plan.paths[p]
 			loads.add(p, old, -1)
@@ -77,8 +95,53 @@ func NewPlan(topology Topology) *Plan {
 			loads.add(p, plan.paths[p], 1)
 		}
 	}
-	plan.rank()
-	return plan
+}
+
+// withDedicatedPairs returns the topology as it would be if each region had two relays without shards.
+func (t Topology) withDedicatedPairs() Topology {
+	t.Regions = slices.Clone(t.Regions)
+	for i, region := range t.Regions {
+		t.Regions[i] = Region{Name: region.Name, Inbound: region.Inbound, Relays: 2}
+	}
+	return t
+}
+
+// sharded reports whether the relays of some region are in several shards.
+func (t Topology) sharded() bool {
+	return slices.ContainsFunc(t.Regions, func(region Region) bool { return region.Shards > 1 })
+}
+
+// swapPaths lets two partitions of a group exchange paths wherever that lowers the cost, and reports whether any did.
+// It evens out a region's shards. Moving one partition alone cannot, since that would unbalance the links from the origin.
+func (plan *Plan) swapPaths(loads *loads) (swapped bool) {
+	t := plan.topology
+	// costOf is what two partitions would add on two paths.
+	costOf := func(p, q partition.ID, first, second path) int64 {
+		cost := loads.cost(p, first)
+		loads.add(p, first, 1)
+		cost += loads.cost(q, second)
+		loads.add(p, first, -1)
+		return cost
+	}
+	order := t.byGroup()
+	for i, p := range order {
+		for _, q := range order[i+1:] {
+			if q.Group(t.Groups) != p.Group(t.Groups) {
+				break
+			}
+			if slices.Equal(plan.paths[p], plan.paths[q]) {
+				continue
+			}
+			loads.add(p, plan.paths[p], -1)
+			loads.add(q, plan.paths[q], -1)
+			if costOf(p, q, plan.paths[q], plan.paths[p]) < costOf(p, q, plan.paths[p], plan.paths[q]) {
+				plan.paths[p], plan.paths[q], swapped = plan.paths[q], plan.paths[p], true
+			}
+			loads.add(p, plan.paths[p], 1)
+			loads.add(q, plan.paths[q], 1)
+		}
+	}
+	return swapped
 }
 
 // byGroup orders the partitions so that a group is spread out while it has a free choice.

@@ -25,6 +25,9 @@ type Division struct {
 	Lenders Lenders
 	// Parts has each relay's part of the links. They add up to 1. If it is nil, all of the site's senders have equal parts.
 	Parts map[string]float64
+	// Subleases says that relays pass what they can spare to their borrowers. Dedicated relays do
+	// not: one could be restarted as an earlier release, which would not wait for its grants to lapse.
+	Subleases bool
 }
 
 // Divide returns the division among a region's importers, and that which will follow the change that is under way.
@@ -48,12 +51,23 @@ func divide(relays placement.List, shape partition.Shape) Division {
 		}
 		return division
 	}
+	division.Subleases = true
 	for _, holders := range relays.Holders(shape) {
 		if len(holders) > 0 {
 			division.Parts[holders[0].Name] += 1 / float64(shape.Partitions)
 		}
 	}
 	return division
+}
+
+// borrowerOf returns the relay that may borrow an owner's share, or "".
+func (d Division) borrowerOf(owner string) string {
+	for borrower, lender := range d.Lenders {
+		if lender == owner {
+			return borrower
+		}
+	}
+	return ""
 }
 
 // part returns a relay's part of the links, in a site that has so many senders.

@@ -114,6 +114,14 @@ type Loans struct {
 	informants map[*replica.Peer]bool
 	// informedAt is when the relay sent the last ping that one of them has answered.
 	informedAt time.Duration
+
+	// load is how many partitions the relay feeds to each other site.
+	load map[string]uint32
+	// sublessor has what the relay grants to its borrower, and rented what its lender has granted to it.
+	sublessor sublessor
+	rented    grant
+	// earlierGrantsEnd is when all that the relay's last life granted has lapsed. It is zero until the first call of Share.
+	earlierGrantsEnd time.Duration
 }
 
 // NewLoans returns the loans of the named relay. It goes by lenders until it is given a division.
@@ -128,9 +136,18 @@ func (l *Loans) SetDivision(present, coming Division) {
 	defer l.mu.Unlock()
 	if present.List != l.present.List || present.Lenders[l.self] != l.present.Lenders[l.self] {
 		l.ownUntil, l.borrowedUntil = 0, 0
+		l.rented = grant{}
+		l.sublessor.spare, l.sublessor.grantable = nil, nil
 		l.voter.resign()
 	}
 	l.present, l.coming = present, coming
+}
+
+// SetLoad says how many partitions the relay feeds to each other site. The caller must not change the map afterward.
+func (l *Loans) SetLoad(partitions map[string]uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.load = partitions
 }
 
 // mayBack reports whether a borrower's word is enough for the owner of a share. It is
@@ -148,6 +165,7 @@ func (l *Loans) Hooks() replica.PeerHooks {
 
 // Share returns what the relay may spend of its region's budgets, if the region has so many senders.
 // A lease that is about to lapse is left out, so as not to cut the other short.
+// The caller must put each share in force before it asks for the next.
 func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -160,9 +178,22 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 		share.Kept = loan.Kept / float64(senders)
 	}
 	soon := now + loan.Term/10
+	lease, withheld := l.ownLease(now, senders)
+	share.Subleased = map[string]float64{}
 	if l.ownUntil > soon {
-		share.Fraction += (1 - loan.Kept) * l.present.part(l.self, senders)
+		share.Fraction += lease
 		share.Until = min(share.Until, l.ownUntil)
+		for site, part := range withheld {
+			share.Subleased[site] -= min(part, lease)
+		}
+	}
+	if l.rented.until > soon {
+		share.Until = min(share.Until, l.rented.until)
+		for site, part := range l.rented.parts {
+			if part > 0 { // and so not NaN
+				share.Subleased[site] += min(part, l.present.part(lender, senders))
+			}
+		}
 	}
 	if l.borrowedUntil > soon && l.voter.voteOn(lender).ForBorrower(now) {
 		share.Fraction += (1 - loan.Kept) * l.present.part(lender, senders)
@@ -171,10 +202,58 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 	return share
 }
 
-// writeHeader backs the relay whose share this one may borrow, unless it has borrowed it.
+// ownLease returns the fraction that backing for its own share gives the relay, and what it must leave of that to its borrower.
+func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, withheld linkParts) {
+	if l.earlierGrantsEnd == 0 {
+		l.earlierGrantsEnd = now + loan.Bond
+	}
+	ownPart := l.present.part(l.self, senders)
+	lease = (1 - loan.Kept) * ownPart
+	mayHaveGranted := l.present.Subleases || l.present.Parts == nil // without a catalog, it cannot tell
+	if mayHaveGranted && now < l.earlierGrantsEnd {
+		return lease * (1 - mostSubleased), nil
+	}
+	tenantPart := l.present.part(l.present.borrowerOf(l.self), senders)
+	return lease, l.sublessor.withhold(now, l.load, ownPart, tenantPart)
+}
+
 func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.writeBacking(peer, turn, frame)
+	l.writeSublease(peer, turn, frame)
+}
+
+// writeSublease tells the relay's lender of its load, and grants its borrower what it can spare.
+func (l *Loans) writeSublease(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
+	if !l.present.Subleases || frame.Ping == 0 || peer.Remote.Role != replica.Relay {
+		return
+	}
+	if l.present.Lenders[l.self] == peer.Remote.Name {
+		frame.Forwarding = &wire.Forwarding{Partitions: l.load}
+	}
+	if l.present.Lenders[peer.Remote.Name] == l.self && turn.Ping != 0 {
+		frame.Sublease = l.sublessor.grant(turn.Ping, turn.PingArrived, l.ownUntil, l.present.List)
+	}
+}
+
+// readSublease is the other end of writeSublease.
+func (l *Loans) readSublease(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
+	if !l.present.Subleases {
+		return
+	}
+	if frame.Forwarding != nil && l.present.Lenders[peer.Remote.Name] == l.self {
+		l.sublessor.tenantLoad, l.sublessor.heardAt = frame.Forwarding.Partitions, now
+	}
+	sublease := frame.Sublease
+	if sublease.GetPing() != 0 && sublease.List == l.present.List && l.present.Lenders[l.self] == peer.Remote.Name {
+		lasts := min(time.Duration(sublease.LastsUs)*time.Microsecond, loan.Term)
+		l.rented = grant{parts: sublease.Parts, until: peer.SentAt(sublease.Ping) + lasts}
+	}
+}
+
+// writeBacking backs the relay whose share this one may borrow, unless it has borrowed it.
+func (l *Loans) writeBacking(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 	owner := peer.Remote.Name
 	if l.present.Lenders[l.self] != owner || !l.voter.mayAnswer(peer, turn, frame) {
 		return
@@ -184,7 +263,7 @@ func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame
 	}
 }
 
-func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
+func (l *Loans) readHeader(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 	if peer.Remote.Role == replica.Host { // it may go by any name
 		return
 	}
@@ -196,6 +275,7 @@ func (l *Loans) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Fram
 	if l.informants[peer] && frame.Echo != 0 {
 		l.informedAt = max(l.informedAt, peer.SentAt(frame.Echo))
 	}
+	l.readSublease(now, peer, frame)
 	backing := frame.Backing
 	if backing.GetPing() == 0 || backing.List != l.present.List {
 		return

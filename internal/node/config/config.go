@@ -151,22 +151,24 @@ func (c *Config) Topology() route.Topology {
 				inbound[link.From] = float64(link.Budget)
 			}
 		}
-		relays, preferred := c.preferredRelays(region)
-		topology.Regions = append(topology.Regions, route.Region{Name: region.Name, Relays: relays, Preferred: preferred, Inbound: inbound})
+		routed, holders := route.Region{Name: region.Name, Inbound: inbound}, region.Relays.Holders(c.Shape())
+		routed.Relays, routed.Preferred = numberPreferred(holders, func(relay placement.Relay) string { return relay.Name })
+		routed.Shards, routed.ShardOf = numberPreferred(holders, func(relay placement.Relay) partition.Shard { return relay.Shard })
+		topology.Regions = append(topology.Regions, routed)
 	}
 	return topology
 }
 
-// preferredRelays numbers the relays of a region that are preferred for some partition, since only those
-// have a share of its links. It returns how many they are, and which of them each partition has.
-func (c *Config) preferredRelays(region Region) (count int, byPartition []int) {
-	numbers := map[string]int{}
-	for _, holders := range region.Relays.Holders(c.Shape()) {
-		name := holders[0].Name
-		if _, numbered := numbers[name]; !numbered {
-			numbers[name] = len(numbers)
+// numberPreferred numbers the distinct keys of the partitions' preferred relays, since only those relays
+// have a share of a region's links. It returns how many the keys are, and which of them each partition has.
+func numberPreferred[Key comparable](holders []placement.List, keyOf func(placement.Relay) Key) (count int, byPartition []int) {
+	numbers := map[Key]int{}
+	for _, relays := range holders {
+		key := keyOf(relays[0])
+		if _, numbered := numbers[key]; !numbered {
+			numbers[key] = len(numbers)
 		}
-		byPartition = append(byPartition, numbers[name])
+		byPartition = append(byPartition, numbers[key])
 	}
 	return len(numbers), byPartition
 }
