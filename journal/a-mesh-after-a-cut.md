@@ -39,4 +39,19 @@ In the same test no lookup failed, and the stalest row was 29 s old against a bo
 ## Shares that do not divide
 
 `uneven-mesh` failed once on the way, and we suspected this change. The cause was the new layout. With two relays for each of two shards, a region's 6 partitions from the origin
-fall on its 4 relays as 2, 2, 1 and 1, and each relay has a quarter of every link out. With 48 partitions it passed under both rules. `freshet check` now warns of such a mesh.
+fall on its 4 relays as 2, 2, 1 and 1, and each relay had a quarter of every link out. `lost-relay` refused before its fault, at a mean of 89 s against 46 s with dedicated relays.
+
+| option | outcome |
+|---|---|
+| 48 partitions in the lab, and a warning | Both passed. Taken back: it changed the test, and a running cluster cannot change its partitions. |
+| Parts worked out from the route plan | Not built. The plan rests on each node's own file. Two pairs of siblings with different files could each back the larger parts, so backing would have to stop whenever files differ. |
+| Parts recorded in the catalog | Not built. Every edit of a budget could become a staged change, with a pause of the links. |
+| **An owner subleases what it can spare to its sibling** | Kept. |
+
+Each relay tells its sibling how many partitions it feeds on each link. The one with fewer grants the difference out of its own lease, for no longer than that lease, and does not spend it meanwhile.
+No file is involved, so an edit pauses nothing, and the parts also follow stand-ins and diversions, which a plan would not.
+
+That pools only a shard's relays, so the plan must give each shard equally many partitions: 3 and 3. Our guess was that a term for shards in the plan's cost would do.
+It left partitions that entered two regions from the origin, in a plan that no single move improved. The plan now starts from that for dedicated relays, and swaps paths within a group.
+
+**What is left.** Shards do not sublease to each other, since their relays have no connection. `freshet check` warns where partitions do not divide among them.

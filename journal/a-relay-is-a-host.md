@@ -17,7 +17,7 @@
 - *A relay's own hosts tell it whether its partitions are served.* With no plain hosts, a relay that was catching up would have raised `FreshetRowsUnserved` beside a healthy sibling. The gauge now asks the others first.
 - *The number of partitions would not matter.* A relay's share is the same on every link, so in a mesh it should forward equally many partitions on each. With 24 partitions, 4 relays and 4 regions that is one and a half.
   At a budget of 0.25 the mean was 89 s and rising, against 51 s with 48 partitions, and 46 s with dedicated relays (one run each). A share for each link would cure that,
-  but would rest on the budgets in each node's file, which may differ. `freshet check` warns instead.
+  but would rest on the budgets in each node's file, which may differ. [Subleases](a-mesh-after-a-cut.md#shares-that-do-not-divide) cured it without them.
 
 **A restarted relay is slow to answer.** It may have served rows that no other node of its region has, so it waits for its frontier to pass its start: 10 minutes on a full link.
 A mark left by a clean stop proves nothing, since an old disk has one too. So a relay that serves [hurries](hurrying-a-frontier.md) through its sibling. On direct links new relays were then ready after

@@ -55,4 +55,4 @@ Plain hosts now save only when they stop. `flip-bits`, `truncate` and `old-disk`
 | four that serve | 24 | 89 s | 751 s, and rising |
 | four that serve | 48 | 51 s | 599 s |
 
-The lab now gives a mesh a number that divides evenly, and `--partitions 24` shows the bad case. This is a limit of Freshet, and an operator must choose likewise.
+For a while the lab gave a mesh a number that divides evenly. That hid a regression, so it has 24 again, and [Freshet was fixed](a-mesh-after-a-cut.md#shares-that-do-not-divide).

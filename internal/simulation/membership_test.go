@@ -179,16 +179,22 @@ func (w *world) countSenders() {
 // checkLoans is the check of stepLoans for relays that change. It counts those that can reach another region.
 func (w *world) checkLoans() {
 	for _, region := range w.meshRegions() {
-		spent, holdings := 0.0, map[string]budget.Share{}
-		for i := range relayMachines {
-			if n := w.relay(region, i); n.replica != nil && n.replica.Reach() > 0 && w.clock(n) < n.holding.Until {
-				spent += n.holding.Kept + n.holding.Fraction
-				holdings[n.Name] = n.holding
-			}
+		for _, to := range append(slices.Clone(w.regions), home) {
+			w.checkLink(region, to)
 		}
-		if spent > 1.001 {
-			w.fatalf("the relays of %s may spend %.2f of its budget: %v", region, spent, holdings)
+	}
+}
+
+func (w *world) checkLink(region, to string) {
+	spent, holdings := 0.0, map[string]budget.Share{}
+	for i := range relayMachines {
+		if n := w.relay(region, i); n.replica != nil && n.replica.Reach() > 0 && w.clock(n) < n.holding.Until {
+			spent += n.holding.Kept + n.holding.On(to).Fraction
+			holdings[n.Name] = n.holding
 		}
+	}
+	if spent > 1.001 {
+		w.fatalf("the relays of %s may spend %.2f of its budget to %s: %v", region, spent, to, holdings)
 	}
 }
 

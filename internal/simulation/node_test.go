@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -47,7 +48,9 @@ type node struct {
 	takesOnlyRaw bool
 	member
 	// holding is the share that a relay last told its gate of.
-	holding  budget.Share
+	holding budget.Share
+	// plan, if set, is what a relay works out from a file that differs from the others'.
+	plan     *route.Plan
 	sickness sickness
 }
 
@@ -66,7 +69,9 @@ func (w *world) start(n *node) {
 	n.nextAudit = w.clock(n) + w.auditEvery
 	options := w.options
 	options.Self, options.Log = n.Identity, w.logger(n)
-	choose := func(p partition.ID, view route.View) route.Choice { return w.plan.Choose(n.Site, p, view) }
+	choose := func(p partition.ID, view route.View) route.Choice {
+		return cmp.Or(n.plan, w.plan).Choose(n.Site, p, view)
+	}
 	relays := func(p partition.ID) []string {
 		first := (int(p) + n.swapped) % 2
 		return []string{fmt.Sprintf("%s-relay-%d", n.Site, first), fmt.Sprintf("%s-relay-%d", n.Site, 1-first)}

@@ -158,12 +158,17 @@ func (w *world) named(name string) *node {
 
 // newPlan routes over links of equal budgets, which in a mesh join the regions too.
 func (w *world) newPlan(egress float64) *route.Plan {
+	return w.planWith(egress, func() float64 { return 1 })
+}
+
+// planWith is newPlan with a budget of its own for each link.
+func (w *world) planWith(egress float64, budget func() float64) *route.Plan {
 	topology := route.Topology{Partitions: partitions, Groups: 1, Target: target, Origin: home, Nodes: 3, Egress: egress}
 	for _, name := range w.regions {
-		inbound := map[string]float64{home: 1}
+		inbound := map[string]float64{home: budget()}
 		for _, other := range w.regions {
 			if w.mesh && other != name {
-				inbound[other] = 1
+				inbound[other] = budget()
 			}
 		}
 		topology.Regions = append(topology.Regions, route.Region{Name: name, Relays: 2, Inbound: inbound})

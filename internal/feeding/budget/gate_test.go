@@ -131,6 +131,23 @@ func TestALapsedLeaseLeavesTheFloor(t *testing.T) {
 	}
 }
 
+func TestASubleaseChangesOneLinkAndLapsesWithTheLease(t *testing.T) {
+	gate := budget.NewGate(0)
+	gate.SetBudgets(0, map[string]float64{"ap": 100 * mbit, "eu": 100 * mbit, "us": 100 * mbit}, 0)
+	subleased := map[string]float64{"ap": -0.25, "us": 0.25}
+	gate.SetShare(0, budget.Share{Senders: 2, Fraction: 0.5, Until: 2 * time.Second, Subleased: subleased})
+	for i, usage := range gate.Usage(time.Second) {
+		if want := 25 * mbit * float64(i+1); usage.Share < want-mbit || usage.Share > want+mbit {
+			t.Errorf("the share of the link to %s is %v, and not %v", usage.Site, usage.Share, want)
+		}
+	}
+	for _, usage := range gate.Usage(2 * time.Second) {
+		if usage.Share > mbit {
+			t.Errorf("after the lease the share of the link to %s is %v", usage.Site, usage.Share)
+		}
+	}
+}
+
 func TestReadingIsNoFasterThanCanBeAcknowledged(t *testing.T) {
 	gate := budget.NewGate(0)
 	gate.SetBudgets(0, map[string]float64{"origin": mbit}, 0)

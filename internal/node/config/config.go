@@ -153,7 +153,7 @@ func (c *Config) Topology() route.Topology {
 		}
 		routed, holders := route.Region{Name: region.Name, Inbound: inbound}, region.Relays.Holders(c.Shape())
 		routed.Relays, routed.Preferred = numberPreferred(holders, func(relay placement.Relay) string { return relay.Name })
-		routed.Shards, routed.ShardOf = numberPreferred(holders, func(relay placement.Relay) partition.Shard { return relay.Shard })
+		routed.Shards, routed.ShardOf = numberPreferred(holders, shardOf)
 		topology.Regions = append(topology.Regions, routed)
 	}
 	return topology
@@ -186,6 +186,8 @@ func (c *Config) Weights() map[row.Table]float64 {
 func Addresses(nodes []Node) []string {
 	return names(nodes, func(n Node) string { return n.Address })
 }
+
+func shardOf(relay placement.Relay) partition.Shard { return relay.Shard }
 
 func nodeName(n Node) string { return n.Name }
 

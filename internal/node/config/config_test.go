@@ -194,8 +194,8 @@ func TestAMeshIsAdvisedToHavePartitionsThatDivideEvenly(t *testing.T) {
 	if advice := mustParse(t, example(t)).Advice(); advice != nil {
 		t.Errorf("the example gets the advice %q", advice)
 	}
-	advice := mustParse(t, example(t, "cluster: ranking", "cluster: ranking\npartitions: 6")).Advice()
-	if len(advice) != 2 || !strings.Contains(advice[0], "a multiple of 4") {
-		t.Errorf("with 6 partitions, the advice is %q", advice)
+	advice := mustParse(t, example(t, "cluster: ranking", "cluster: ranking\npartitions: 3\ngroups: 3")).Advice()
+	if len(advice) != 2 || !strings.Contains(advice[0], "a multiple of 2") {
+		t.Errorf("with 3 partitions, the advice is %q", advice)
 	}
 }

@@ -34,6 +34,9 @@ func evenMesh(t *testing.T) *Config {
 
 func TestEachShardOfAnEvenMeshForwardsEquallyManyPartitions(t *testing.T) {
 	c := evenMesh(t)
+	if advice := c.Advice(); advice != nil {
+		t.Errorf("it gets the advice %q", advice)
+	}
 	plan := route.NewPlan(c.Topology())
 	for _, to := range c.Regions {
 		view := route.View{Offers: []route.Offer{{Site: c.Origin.Site}}}

@@ -79,15 +79,21 @@ func (c *Config) Lenders() map[string]string {
 
 // Advice returns what is valid in the configuration, but costs more than its writer may expect.
 //
-// In a mesh a region forwards its part of the partitions, and each relay has a share of each link for
-// doing so. If the partitions do not come out even, some relays have more share than they can use, and others too little.
+// In a mesh a region forwards its part of the partitions, and each shard, or each dedicated relay, has a share of each
+// link for doing so. If the partitions do not come out even, some have more share than they can use, and others too little.
 func (c *Config) Advice() (advice []string) {
 	for _, region := range c.MeshRegions() {
-		relays, regions := len(c.relaysIn(region)), len(c.Budgets(region)) // its neighbours, and itself in place of the origin
-		each := float64(c.Partitions) / float64(relays*regions)
+		relays := c.relaysIn(region)
+		shares, kind := len(relays), "relays"
+		if !relays.Dedicated() {
+			shares, _ = numberPreferred(relays.Holders(c.Shape()), shardOf)
+			kind = "shards"
+		}
+		regions := len(c.Budgets(region)) // its neighbours, and itself in place of the origin
+		each := float64(c.Partitions) / float64(shares*regions)
 		if usable := each / math.Ceil(each); usable < 0.9 {
-			advice = append(advice, fmt.Sprintf("%s may be unable to fill its links to other regions: %d partitions do not divide evenly among %d relays in each of %d regions. "+
-				"For a new cluster, make partitions a multiple of %d", region, c.Partitions, relays, regions, relays*regions))
+			advice = append(advice, fmt.Sprintf("%s may be unable to fill its links to other regions: %d partitions do not divide evenly among %d %s in each of %d regions. "+
+				"For a new cluster, make partitions a multiple of %d", region, c.Partitions, shares, kind, regions, shares*regions))
 		}
 	}
 	return advice
