@@ -54,4 +54,6 @@ No file is involved, so an edit pauses nothing, and the parts also follow stand-
 That pools only a shard's relays, so the plan must give each shard equally many partitions: 3 and 3. Our guess was that a term for shards in the plan's cost would do.
 It left partitions that entered two regions from the origin, in a plan that no single move improved. The plan now starts from that for dedicated relays, and swaps paths within a group.
 
+With 24 partitions `lost-relay` now passes: a mean of 45 s at minute 15, a stalest row of 844 s during the fault, and no window over 98.7% of a budget (128 MB at speed 8, one run).
+
 **What is left.** Shards do not sublease to each other, since their relays have no connection. `freshet check` warns where partitions do not divide among them.
