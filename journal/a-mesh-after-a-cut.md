@@ -55,5 +55,6 @@ That pools only a shard's relays, so the plan must give each shard equally many 
 It left partitions that entered two regions from the origin, in a plan that no single move improved. The plan now starts from that for dedicated relays, and swaps paths within a group.
 
 With 24 partitions `lost-relay` now passes: a mean of 45 s at minute 15, a stalest row of 844 s during the fault, and no window over 98.7% of a budget (128 MB at speed 8, one run).
+`uneven-mesh` passes too, with a mean of 37 s and a stalest row of 740 s (one run).
 
 **What is left.** Shards do not sublease to each other, since their relays have no connection. `freshet check` warns where partitions do not divide among them.
