@@ -22,7 +22,7 @@ type loads struct {
 
 // link is the load on each way of dividing one budget.
 type link struct {
-	price     int64     // in inverse proportion to the budget
+	price     int64 // in inverse proportion to the budget
 	divisions []division
 }
 
