@@ -83,7 +83,7 @@ func (t *traffic) loadOf(now time.Duration, sender replica.Identity) route.Load 
 // divert counts the copy in its sender's load, and moves it to the route's alternative once that advice has stood.
 func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, alternative string) {
 	shared, target := &c.node.traffic, c.Options.Target
-	seen := route.Import{Age: c.roughAge(now), Advised: c.importing && alternative != ""}
+	seen := route.Import{Age: c.roughAge(now), Advised: c.importing() && alternative != ""}
 	if current != nil {
 		sender := current.Peer
 		gauges := sender.Gauges(now)

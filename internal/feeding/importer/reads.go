@@ -29,11 +29,11 @@ type reads struct {
 
 // HandleReads takes the lookups of a node in this region, or of a whole region that we feed.
 func (c *relayCopy) HandleReads(now time.Duration, out *replica.Outbound, report *wire.Reads) {
-	if out.Region == nil && !c.importing {
+	if out.Region == nil && !c.importing() {
 		return // that node also tells whichever relay imports
 	}
 	out.CountReads(now, report, func(key row.Key, count float32) {
-		if c.importing {
+		if c.importing() {
 			c.count(now, row.Table(report.Table), key, count)
 		}
 	})
@@ -52,7 +52,7 @@ func (c *relayCopy) countOwnLookups(now time.Duration) {
 	}
 	c.Lock()
 	defer c.Unlock()
-	if !c.importing {
+	if !c.importing() {
 		for _, in := range c.Inbound {
 			in.PostReads(reports)
 		}

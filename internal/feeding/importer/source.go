@@ -31,9 +31,7 @@ type sources struct {
 	// choice decides whether this relay imports, and action is what it last decided.
 	choice *failover.Importer
 	action failover.Action
-	// importing is whether this relay tells its peers that it brings the partition into the region.
-	importing bool
-	// accepted is whether a sender has taken it at its word since it began to say so.
+	// accepted is whether a sender has taken it at its word since it began to say that it imports.
 	accepted bool
 	// nextClaim is the earliest that a refused relay may ask again.
 	nextClaim time.Duration
@@ -43,6 +41,9 @@ type sources struct {
 	offeredAge   uint32
 	offeredAgeAt time.Duration
 }
+
+// importing reports whether this relay tells its peers that it brings the partition into the region.
+func (c *relayCopy) importing() bool { return c.action.Announce }
 
 func (c *relayCopy) preferred() bool {
 	return slices.Index(c.Holders().Importers, c.Options.Self.Name) == 0
@@ -70,7 +71,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	view := route.View{
 		Age: c.roughAge(now), Source: c.route.Current(),
 		Stalling: c.diversion.Stalling(), Congested: c.diversion.Congested(now), Diverted: c.diversion.Site(),
-		CatchingUp: c.importing && (current == nil || current.Receiver.State() != feed.CaughtUp),
+		CatchingUp: c.importing() && (current == nil || current.Receiver.State() != feed.CaughtUp),
 	}
 	for _, peer := range peers {
 		if offers(peer) {
@@ -135,8 +136,7 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 	}
 	before := c.choice.State()
 	c.action = c.choice.Step(now, view)
-	c.importing = c.action.Announce
-	c.accepted = c.importing && (c.accepted || view.Accepted)
+	c.accepted = c.importing() && (c.accepted || view.Accepted)
 	if after := c.choice.State(); after != before {
 		c.Log.Debug("the import changed state", "from", before, "to", after)
 	}
@@ -173,7 +173,7 @@ func (c *relayCopy) offerOnward(now time.Duration, next *replica.Offer) {
 		c.offeredAge, c.offeredAgeAt = age, second
 	}
 	next.Hears.AddIf(c.hears, c.ID)
-	if c.importing {
+	if c.importing() {
 		next.SetImport(c.ID, c.hops, c.offeredAge)
 		next.Feeds.AddIf(c.hops < route.MaxHops, c.ID)
 		next.Congested.AddIf(c.diversion.Congested(now), c.ID)
