@@ -72,14 +72,7 @@ func TestAnOriginNodeThatKeepsPausingIsNamedAndLeadsNothing(t *testing.T) {
 	c := start(t, plan)
 	sick := c.Origins[0] // which leads group 0
 	c.awaitLeading(sick, 1)
-	c.inBackground(func() error {
-		time.Sleep(350 * time.Millisecond)
-		if err := sick.Signal(syscall.SIGSTOP); err != nil {
-			return err
-		}
-		time.Sleep(600 * time.Millisecond)
-		return sick.Signal(syscall.SIGCONT)
-	})
+	c.inBackground(func() error { return stutter(sick) })
 	c.awaitWarning("node_sick", sick.Name)
 	c.awaitLeading(sick, 0)
 	c.awaitStatus(`origin-1: is sick: its process ran for only`)
@@ -102,4 +95,14 @@ func TestAnOriginNodeThatATrainerCannotReachHandsOver(t *testing.T) {
 	defer publisher.Close()
 	c.publishNoise(publisher) // which has rows for every group
 	c.awaitStatus(`origin-2: is sick: a trainer`)
+}
+
+// stutter lets a node run briefly, and then stops it for most of a second.
+func stutter(node *local.Process) error {
+	time.Sleep(350 * time.Millisecond)
+	if err := node.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	time.Sleep(600 * time.Millisecond)
+	return node.Signal(syscall.SIGCONT)
 }

@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"syscall"
 	"testing"
-	"time"
 )
 
 func TestARelayThatKeepsPausingIsNamedUntilItStops(t *testing.T) {
@@ -11,14 +9,7 @@ func TestARelayThatKeepsPausingIsNamedUntilItStops(t *testing.T) {
 	plan.Settings += quickToJudge
 	c := start(t, plan)
 	sick := c.Relays["europe"][0]
-	stop := c.inBackground(func() error {
-		time.Sleep(350 * time.Millisecond)
-		if err := sick.Signal(syscall.SIGSTOP); err != nil {
-			return err
-		}
-		time.Sleep(600 * time.Millisecond)
-		return sick.Signal(syscall.SIGCONT)
-	})
+	stop := c.inBackground(func() error { return stutter(sick) })
 	c.awaitWarning("node_sick", sick.Name)
 	stop()
 	c.awaitStatus("All is well")
