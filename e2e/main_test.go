@@ -36,12 +36,20 @@ const coresForACluster = 4
 // plainBinary never has it.
 var binary, plainBinary string
 
+// builtIn names the folder of those two, so that a test that runs in a process of its own need not build them again.
+const builtIn = "FRESHET_E2E_BINARIES"
+
 func TestMain(m *testing.M) {
-	folder, err := os.MkdirTemp("", "freshet-e2e-")
-	if err == nil {
+	var err error
+	folder, isBuilt := os.LookupEnv(builtIn)
+	if !isBuilt {
+		folder, err = os.MkdirTemp("", "freshet-e2e-")
 		defer os.RemoveAll(folder)
+		os.Setenv(builtIn, folder)
+	}
+	binary, plainBinary = filepath.Join(folder, "freshet"), filepath.Join(folder, "freshet-plain")
+	if !isBuilt && err == nil {
 		info, _ := debug.ReadBuildInfo()
-		binary, plainBinary = filepath.Join(folder, "freshet"), filepath.Join(folder, "freshet-plain")
 		err = cmp.Or(build(binary, slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})), build(plainBinary, false))
 	}
 	atOnce := max(runtime.GOMAXPROCS(0)/coresForACluster, 1)
