@@ -1,0 +1,174 @@
+package e2e
+
+import (
+	"context"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// In each of these tests `freshet override` may refuse. What it may not do is destroy the last copy of an acknowledged row.
+
+// leaveBehind publishes some users that the first origin node misses, and stops the other two.
+// It returns with the first one running, and the group stuck.
+func (c cluster) leaveBehind(trainer *trainer, missed func()) {
+	survivor, others := c.Origins[0], c.Origins[1:]
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	survivor.Kill()
+	missed()
+	others[0].Kill()
+	others[1].Kill()
+	c.must(survivor.Start())
+	c.awaitStatus("freshet override")
+	time.Sleep(4 * time.Second) // a node that has only just started cannot tell who is up
+}
+
+// One disk is lost, which is within the assumptions of promise 1. The other holder of the rows is only down, and comes back.
+func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	for name, override := range map[string]bool{"control": false, "override": true} {
+		t.Run(name, func(t *testing.T) {
+			plan := smallest()
+			plan.Cuttable = true
+			c := start(t, plan)
+			trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(50)
+			c.leaveBehind(trainer, func() {
+				c.SetCut("europe", c.Origins, true)
+				c.publishUsers(trainer, 2, ids, nil)
+			})
+			c.must(os.RemoveAll(c.Origins[1].Data))
+			if override {
+				output, _ := c.command("override", "--accept-data-loss")
+				t.Logf("override says:\n%s", output)
+			}
+			c.startAll(c.Origins[1:]...)
+			c.awaitWhole()
+			origin := c.origin()
+			if err := c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "users", ids) }); err != nil {
+				t.Errorf("origin-3 came back with its disk intact, but %v", err)
+			}
+		})
+	}
+}
+
+// Two disks are lost for good. The region has every publish, and is connected to the survivor throughout.
+func TestAnOverrideKeepsWhatAConnectedRegionHolds(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(50)
+	c.leaveBehind(trainer, func() {
+		c.publishUsers(trainer, 2, ids, nil)
+		c.awaitEqual(trainer)
+	})
+	c.awaitEqual(trainer) // the region still serves them
+	t.Logf("before the override, status warns: %v", c.status().Warnings)
+	output, err := c.command("override", "--accept-data-loss")
+	t.Logf("override says:\n%s", output)
+	c.restartOn(nil, c.Origins[1:]...)
+	if err == nil {
+		c.awaitWhole()
+	}
+	time.Sleep(10 * time.Second) // for the region to follow
+
+	if c.originHas(c.origin(), trainer, "users", ids) == nil {
+		return
+	}
+	for _, node := range c.Serving("europe") {
+		rows, kept := c.awaitUsers(node, ids), 0
+		for i, id := range ids {
+			if string(rows.Value(i)) == string(trainer.latest(rowName{"users", id}).value) {
+				kept++
+			}
+		}
+		if kept < len(ids) {
+			t.Errorf("%s had the last copy of %d acknowledged rows, and has %d of them left", node.Name, len(ids), kept)
+		}
+	}
+}
+
+// No disk is lost and no node crashes. The operator is on the small side of a cut, and takes the other two nodes for dead.
+// They go on acknowledging publishes, while the node that was overridden acknowledges none.
+func TestAnOverrideBehindACutKeepsWhatTheMajorityAcknowledges(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	for name, override := range map[string]bool{"control": false, "override": true} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, smallest())
+			lone, majority := c.Origins[0], c.Origins[1:]
+			var cables []*tcpCable
+			for _, node := range c.Origins {
+				cables = append(cables, c.cableTo(node.Address))
+			}
+			c.restartEdited(c.Origins[:1], majority[0].Address, cables[1].address, majority[1].Address, cables[2].address)
+			c.restartEdited(majority, lone.Address, cables[0].address)
+			c.awaitWhole()
+			// The trainer is on the large side, whichever address it learns for the lone node.
+			beside := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				if address == lone.Address {
+					address = cables[0].address
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			})
+			publisher, err := client.NewPublisher(c.ctx, local.Addresses(majority), "trainer", c.As(trust.Trainer), beside)
+			c.must(err)
+			defer publisher.Close()
+			trainer, ids := newTrainer(publisher), hundredUsers(50)
+			c.publishUsers(trainer, 1, hundredUsers(0), nil)
+			c.awaitEqual(trainer)
+
+			for _, cable := range cables {
+				cable.setCut(true)
+			}
+			time.Sleep(8 * time.Second)
+			if override {
+				outcomes, err := client.Override(c.ctx, []string{lone.Address}, nil, c.As(trust.Operator))
+				t.Logf("override says: %v, %v", outcomes, err)
+			}
+			c.publishUsers(trainer, 2, ids, nil) // after the override, and on two sound disks
+			for _, cable := range cables {
+				cable.setCut(false)
+			}
+			time.Sleep(5 * time.Second)
+			c.awaitWhole()
+			origin := c.origin()
+			if err := c.passesWithin(15*time.Second, func() error { return c.originHas(origin, trainer, "users", ids) }); err != nil {
+				t.Errorf("the cut has healed, and %v", err)
+			}
+		})
+	}
+}
+
+func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	c := start(t, smallest())
+	replaced := c.publisher("trainer")
+	c.leaveBehind(newTrainer(replaced), func() {
+		c.publishUsers(newTrainer(c.publisher("trainer")), 2, hundredUsers(0), nil)
+	})
+	if output, err := c.command("override", "--accept-data-loss"); err != nil {
+		t.Skipf("the override was refused: %s", output)
+	}
+	c.restartOn(nil, c.Origins[1:]...)
+	c.awaitWhole()
+	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	if versions, err := replaced.Publish(ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(9)}); err == nil {
+		t.Errorf("a trainer that had been replaced wrote user 7, at version %d", versions[0])
+	}
+}

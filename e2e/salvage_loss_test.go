@@ -1,0 +1,246 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
+	"github.com/larkfeed/freshet/internal/tool/salvage"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+func (c cluster) salvageLossCommand(snapshot string, folders []string, flags ...string) *exec.Cmd {
+	arguments := []string{"salvage", snapshot, "--config", c.ConfigPath, "--data", strings.Join(folders, ",")}
+	return exec.CommandContext(c.ctx, binary, append(arguments, flags...)...)
+}
+
+// salvageLossRows counts the rows of a table in a snapshot's files.
+func (c cluster) salvageLossRows(snapshot, table string) (rows int) {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(snapshot, table+"-*.safetensors"))
+	c.must(err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		c.must(err)
+		header, err := safetensors.Read(bytes.NewReader(data), int64(len(data)))
+		c.must(err)
+		for _, tensor := range header.Tensors {
+			if tensor.Name == table+".ids" {
+				rows += int(tensor.Shape[0])
+			}
+		}
+	}
+	return rows
+}
+
+// salvageLossHeld counts the rows of a table that one stopped node's folder has.
+func (c cluster) salvageLossHeld(node *local.Process, table string) (rows int) {
+	c.t.Helper()
+	folder, err := disk.OS(node.Data)
+	c.must(err)
+	cluster, err := config.Load(c.ConfigPath)
+	c.must(err)
+	source, err := salvage.Open(cluster, []disk.FS{folder}, slog.New(slog.DiscardHandler))
+	c.must(err)
+	defer source.Close()
+	for name := range c.list(source) {
+		if name.table == table {
+			rows++
+		}
+	}
+	return rows
+}
+
+// This is docs/recovery.md's "only hosts are ahead", where one shard's host has crashed and so has saved nothing.
+// The restored origin still has the older rows of that shard, and no other copy of them is left.
+func TestImportingAPartialSalvageKeepsThePartitionsThatItLacks(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	plan := smallest()
+	plan.Shards = 2
+	c := start(t, plan)
+	trainer, inBackup := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	c.publishUsers(trainer, 1, inBackup, nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+
+	c.stopAll(c.Hosts[0])
+	c.Hosts[1].Kill()
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.awaitWhole()
+	lacking := func() (ids []uint64) {
+		rows, err := c.origin().Read(c.ctx, "users", inBackup)
+		c.must(err)
+		for i, published := range rows {
+			if published.Value == nil {
+				ids = append(ids, inBackup[i])
+			}
+		}
+		return ids
+	}
+	if gone := lacking(); len(gone) > 0 {
+		t.Fatalf("the backup lacks %v", gone)
+	}
+
+	snapshot := t.TempDir()
+	if output, err := c.salvageLossCommand(snapshot, []string{c.Hosts[0].Data}, "--partial").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	output, _ := c.command("import", snapshot) // to refuse would be right too
+	if gone := lacking(); len(gone) > 0 {
+		t.Errorf("the import deleted %d of the origin's %d rows, in partitions of which the salvage had no copy:\n%s", len(gone), len(inBackup), output)
+	}
+}
+
+// The operator begins with too few folders, interrupts that, and gives all of them.
+func TestASalvageThatIsRunAgainTakesRowsFromTheFoldersThatItNames(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	plan := smallest()
+	plan.Shards = 2
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.publishPages(trainer)
+	c.awaitEqual(trainer)
+	c.stopAll(c.Hosts...)
+	all := []string{c.Hosts[0].Data, c.Hosts[1].Data}
+
+	var snapshot string
+	for interrupted := false; !interrupted; {
+		snapshot = t.TempDir()
+		first := c.salvageLossCommand(snapshot, all[:1], "--partial")
+		c.must(first.Start())
+		for found := []string(nil); len(found) < 6; time.Sleep(200 * time.Microsecond) {
+			found, _ = filepath.Glob(filepath.Join(snapshot, "users-*.safetensors"))
+			c.must(c.ctx.Err())
+		}
+		_ = first.Process.Signal(os.Interrupt) // it may have ended
+		_ = first.Wait()
+		_, err := os.Stat(filepath.Join(snapshot, "manifest.json"))
+		interrupted = errors.Is(err, os.ErrNotExist)
+	}
+
+	control := t.TempDir()
+	c.must(c.salvageLossCommand(control, all).Run())
+	if rows := c.salvageLossRows(control, "users"); rows != 100 {
+		t.Fatalf("a salvage into a new folder has %d users", rows)
+	}
+	output, err := c.salvageLossCommand(snapshot, all).CombinedOutput()
+	if err != nil {
+		return // to refuse the folder is right too
+	}
+	if rows := c.salvageLossRows(snapshot, "users"); rows != 100 {
+		t.Errorf("the salvage succeeded with %d of the 100 users that its folders have:\n%s", rows, output)
+	}
+}
+
+// A load waits for a thin link, so the region's frontier stands still while rows arrive.
+// One relay goes down early in it. Its sibling gets many more rows before the origin is lost.
+func TestASalvageTakesRowsThatOnlyOneOfItsFoldersHas(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	plan := smallest()
+	plan.Budget = 400_000
+	c := start(t, plan)
+	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	batch := client.Batch{Table: "items"}
+	for number := range 5400 {
+		name := rowName{"items", idOf(number)}
+		batch.IDs, batch.Values = append(batch.IDs, name.id), client.Encode(batch.Values, client.FP16, trainer.nudge(name, 128))
+	}
+	c.must(trainer.publish(c.ctx, batch))
+	awaitItems := func(relay *local.Process, least int) {
+		host, err := client.DialHost(c.ctx, relay.Address, c.As(trust.Reader))
+		c.must(err)
+		defer host.Close()
+		c.await(func() error {
+			rows, err := host.Lookup(c.ctx, "items", batch.IDs)
+			if err != nil {
+				return err
+			}
+			if found := len(slices.DeleteFunc(rows.Found, func(found bool) bool { return !found })); found < least {
+				return fmt.Errorf("%s has %d items", relay.Name, found)
+			}
+			return nil
+		})
+	}
+	awaitItems(relays[0], 300)
+	c.stopAll(relays[0])
+	awaitItems(relays[1], 3500)
+	for _, node := range c.Origins {
+		node.Kill()
+	}
+	c.stopAll(relays[1])
+
+	snapshot := t.TempDir()
+	output, err := c.salvageLossCommand(snapshot, []string{relays[0].Data, relays[1].Data}).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	early, late, saved := c.salvageLossHeld(relays[0], "items"), c.salvageLossHeld(relays[1], "items"), c.salvageLossRows(snapshot, "items")
+	if saved < max(early, late) {
+		t.Errorf("the folders have %d and %d items, and the salvage of both has %d:\n%s", early, late, saved, output)
+	}
+}
+
+// docs/recovery.md: "To keep the region's rows, salvage them, override as below, and import them."
+// The restored origin takes publishes until somebody notices, and the region is fed none of them.
+func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, relay := newTrainer(c.publisher("trainer")), c.Relays["europe"][0]
+	inBackup, inRegion, onOrigin := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
+	c.publishUsers(trainer, 1, inBackup, nil)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, inRegion, nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToMend()
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(newTrainer(c.publisher("restarted")), 3, onOrigin, nil)
+	c.awaitWhole()
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+
+	snapshot := t.TempDir()
+	c.stopAll(relay)
+	if output, err := c.salvageLossCommand(snapshot, []string{relay.Data}).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.mustCommand("override", "--accept-data-loss")
+	existing := func(ids []uint64) int {
+		rows, err := c.origin().Read(c.ctx, "users", ids)
+		c.must(err)
+		return len(slices.DeleteFunc(rows, func(published client.PublishedRow) bool { return published.Value == nil }))
+	}
+	if kept := existing(onOrigin); kept != 100 {
+		t.Fatalf("the override kept %d of the origin's 100 newest rows", kept)
+	}
+	output := c.mustCommand("import", snapshot)
+	if old, rescued, newest := existing(inBackup), existing(inRegion), existing(onOrigin); old != 100 || rescued != 100 || newest != 100 {
+		t.Errorf("of 100 each, the origin has %d rows of the backup, %d of the region, and %d that it acknowledged since:\n%s", old, rescued, newest, output)
+	}
+}

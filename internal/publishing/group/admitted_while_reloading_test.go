@@ -1,0 +1,61 @@
+package group_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// slowCheckpointDisk makes one machine's checkpoints take time to open, as large ones take time to load.
+// The rest of the world goes on meanwhile.
+type slowCheckpointDisk struct {
+	disk.FS
+	machine *machine
+	takes   *time.Duration
+}
+
+func (d slowCheckpointDisk) Open(name string) (disk.File, error) {
+	if span := *d.takes; span > 0 && d.FS == disk.FS(d.machine.folder) && strings.HasPrefix(name, "group-") {
+		*d.takes = 0 // only the next load is slow
+		d.machine.run(span)
+	}
+	return d.FS.Open(name)
+}
+
+// slowDownNextLoad has the next load of a checkpoint take so long, in processes that start from now on.
+func (m *machine) slowDownNextLoad() (takes *time.Duration) {
+	takes = new(time.Duration)
+	m.bug.wrapDisk = func(folder disk.FS) disk.FS { return slowCheckpointDisk{folder, m, takes} }
+	return takes
+}
+
+// A member that has restarted waits to be admitted, and meanwhile finds a flipped bit and loads its checkpoint again.
+// If it is admitted during that load, it must still apply every entry once, in order, on top of the checkpoint.
+func TestAMemberThatIsAdmittedWhileItReloadsSkipsNoEntry(t *testing.T) {
+	if knownbug.StillFails(t, "") {
+		return
+	}
+	for name, thirdStartsAfter := range map[string]time.Duration{"admitted during the reload": time.Second, "control: admitted after it": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			script(t, 3, 1, func(w *world) {
+				w.forged = true // status may tell of the flipped bit
+				victim, third := w.machines[0], w.machines[2]
+				takes := victim.slowDownNextLoad()
+				w.run(35 * time.Second) // so that it has a checkpoint, and a log after that
+
+				// All lose power, and the third is slow to come back. So the other two wait for it.
+				third.keepDown()
+				w.blackOut(nil)
+				w.run(3 * time.Second)
+
+				*takes = 6 * time.Second
+				victim.process.watchers[0].damaged = true
+				w.after(thirdStartsAfter, third.bringUp)
+				w.run(12 * time.Second)
+			})
+		})
+	}
+}
