@@ -15,7 +15,7 @@ PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
-.PHONY: help build test mutants verify generate format pin
+.PHONY: help build test mutants audit verify generate format pin
 .PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python
 
@@ -36,6 +36,9 @@ test-go: ## Run the tests that need only Go, most of them with the race detector
 
 mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
 	go run ./mutants $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
+
+audit: ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
+	audit/run $(or $(CHECKOUT),.) $(or $(ONLY),all) $(FLAGS)
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
 	bin/promtool check config --syntax-only deploy/prometheus/prometheus.yaml

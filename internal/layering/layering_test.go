@@ -165,6 +165,17 @@ func TestTheLabSeesOnlyWhatAUserSees(t *testing.T) {
 	}
 }
 
+func TestTheAuditSharesNothingWithWhatItChecks(t *testing.T) {
+	eachFile(t, "audit", func(name string, file *ast.File) {
+		for _, spec := range file.Imports {
+			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
+			if ours && imported != "client" && !strings.HasPrefix(imported, "api/") {
+				t.Errorf("%s imports %s, but the audit may use only client and api", name, imported)
+			}
+		}
+	})
+}
+
 func TestTheProductDoesNotKnowItsWorkloads(t *testing.T) {
 	for _, folder := range []string{"api", "client", "cmd/freshet", "internal"} {
 		forbidImports(t, folder, "the product must not depend on what measures it", module+"lab")

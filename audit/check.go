@@ -1,0 +1,305 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// promises says which entries of promises.md each checker holds the record to.
+var promises = map[string]string{
+	"published":  "P2",
+	"absent":     "P3",
+	"deleted":    "P21",
+	"durable":    "P1 P14",
+	"forward":    "P4 P11",
+	"fresh":      "P7",
+	"readyz":     "P8",
+	"budget":     "P5",
+	"order":      "P12 P16 P17",
+	"retry":      "P12",
+	"fencing":    "P13",
+	"scan":       "P22",
+	"converge":   "P20",
+	"failover":   "P23",
+	"partial":    "P23",
+	"outage":     "as named",
+	"hang":       "as named",
+	"crash":      "P44",
+	"not-tested": "none: the run checked too little to count",
+}
+
+// A verdict is what the checkers found in one record.
+type verdict struct {
+	*Record
+	breaches map[string][]string // By checker, the first few.
+	counts   map[string]int
+
+	writes [][]write // By row.
+	facts  [][]fact  // By row, in order of version.
+
+	acknowledged, checked int
+	stalest               time.Duration
+	fullest               float64
+	fullestLink           string
+}
+
+func check(r *Record) *verdict {
+	v := &verdict{Record: r, breaches: map[string][]string{}, counts: map[string]int{}}
+	slices.SortStableFunc(r.Answers, func(a, b Answer) int { return cmp.Compare(a.Sent, b.Sent) })
+	v.learnFromWriters()
+	v.learnFromReaders()
+	v.checkOrder()
+	v.checkRepeats()
+	v.checkHosts()
+	v.checkProbes()
+	v.checkBudgets()
+	v.checkFailover()
+	v.checkCalms()
+	for _, w := range r.Waits {
+		if w.Missing != "" {
+			v.breach("hang", "%s: from %s, waited %s in vain for: %s. %.400s", w.Promise, seconds(w.From), seconds(w.To-w.From), w.What, w.Missing)
+		}
+	}
+	for _, crash := range r.Crashes {
+		v.breach("crash", "%s", crash)
+	}
+	if v.acknowledged <= len(r.Rows) || v.checked < 20*len(r.Rows) || len(r.Samples) < 100 {
+		v.breach("not-tested", "%d rows acknowledged, %d checked, %d samples of the links", v.acknowledged, v.checked, len(r.Samples))
+	}
+	return v
+}
+
+func (v *verdict) breach(checker, format string, args ...any) {
+	if v.counts[checker]++; v.counts[checker] <= 3 {
+		v.breaches[checker] = append(v.breaches[checker], fmt.Sprintf(format, args...))
+	}
+}
+
+// print returns the exit status.
+func (v *verdict) print(w io.Writer) (status int) {
+	faults, kinds := 0, ""
+	for _, kind := range slices.Sorted(maps.Keys(v.Faults)) {
+		faults += v.Faults[kind]
+		kinds += fmt.Sprintf(", %d %s", v.Faults[kind], kind)
+	}
+	fmt.Fprintf(w, "%s, %d faults%s\n", seconds(v.Settled), faults, kinds)
+	fmt.Fprintf(w, "%d rows acknowledged, %d repeats, %d batches fenced; %d rows checked in %d answers\n",
+		v.acknowledged, len(v.Repeats), count(v.Batches, func(b *Batch) bool { return b.Fenced }), v.checked, len(v.Answers))
+	fmt.Fprintf(w, "stalest %s of %v; fullest window %.1f%% (%s); the Reader failed %d of %d lookups%s; the audit ran at worst %s late\n",
+		seconds(v.stalest), v.Bound, 100*v.fullest, v.fullestLink, len(v.Failures), v.Lookups, v.outages(), seconds(v.Lateness))
+	for _, checker := range slices.Sorted(maps.Keys(v.counts)) {
+		if slices.Contains(strings.Split(known, ","), checker) {
+			fmt.Fprintf(w, "known: %s (%s), %d times\n", checker, promises[checker], v.counts[checker])
+			continue
+		}
+		fmt.Fprintf(w, "BROKEN %s (%s), %d times\n    %s\n", checker, promises[checker], v.counts[checker], strings.Join(v.breaches[checker], "\n    "))
+		status = broken
+	}
+	if len(v.counts) == 0 {
+		fmt.Fprintln(w, "all held")
+	}
+	return status
+}
+
+// outages lists when the Reader failed, whether or not that broke a promise.
+func (v *verdict) outages() (text string) {
+	for _, region := range sites {
+		var spans []Span
+		for _, f := range v.Failures {
+			if last := len(spans) - 1; f.Region == region && last >= 0 && f.Sent < spans[last].To+3*time.Second {
+				spans[last].To = f.Got
+			} else if f.Region == region {
+				spans = append(spans, Span{f.Sent, f.Got})
+			}
+		}
+		if len(spans) > 0 {
+			text += ", " + region
+		}
+		for _, s := range spans {
+			text += fmt.Sprintf(" %.0f-%.0fs", s.From.Seconds(), s.To.Seconds())
+		}
+	}
+	return text
+}
+
+func count[T any](list []T, is func(T) bool) (n int) {
+	for _, each := range list {
+		if is(each) {
+			n++
+		}
+	}
+	return n
+}
+
+func (v *verdict) name(row int32) string {
+	r := v.Rows[row]
+	return fmt.Sprintf("%s/%d (partition %d)", v.Tables[r.Table].Name, r.ID, r.Partition)
+}
+
+func (s Seen) String() string {
+	if s.Hash == 0 {
+		return fmt.Sprintf("absent@%d", s.Version)
+	}
+	return fmt.Sprintf("%08x@%d", s.Hash>>32, s.Version)
+}
+
+// alike says whether two answers show the same state. An absence may be given under any version at which it was true.
+func alike(a, b Seen) bool { return a.Hash == b.Hash && (a.Hash == 0 || a.Version == b.Version) }
+
+func (v *verdict) checkRepeats() {
+	for _, repeat := range v.Repeats {
+		b := v.Batches[repeat.Batch]
+		// In a rounded table a repeat may get the batch's version for a row that was left unchanged.
+		if !v.Tables[v.Rows[b.Rows[0]].Table].Rounded && !v.mayBeLost(b.Sent, repeat.Done) && !slices.Equal(repeat.Versions, b.Versions) {
+			v.breach("retry", "%s's batch %d got %v at %s, and its repeat %v at %s", b.Writer, b.Sequence, b.Versions, seconds(b.Done), repeat.Versions, seconds(repeat.Done))
+		}
+	}
+}
+
+func (v *verdict) checkProbes() {
+	for _, p := range v.Probes {
+		if p.Ready && p.Refused {
+			v.breach("readyz", "%s passed /readyz at %s, between two refusals of one partition", v.Hosts[p.Host].Name, seconds(p.Sent))
+		}
+	}
+}
+
+// checkBudgets takes the bytes between two samples that are certainly within 10 s of each other. So it never overstates a window.
+func (v *verdict) checkBudgets() {
+	type link struct{ source, target string }
+	budgets := map[link][]Budget{}
+	for _, b := range v.Budgets {
+		budgets[link{b.Source, b.Target}] = append(budgets[link{b.Source, b.Target}], b)
+	}
+	spent := func(first, last Sample, sender int) (bytes int64) {
+		if sender < len(last.Bytes) {
+			bytes = last.Bytes[sender]
+		}
+		if sender < len(first.Bytes) {
+			bytes -= first.Bytes[sender]
+		}
+		return bytes
+	}
+	for l, spans := range budgets {
+		var senders []int
+		for i, s := range v.Senders {
+			if s.From == l.source && (s.To == l.target || l.target == "*") {
+				senders = append(senders, i)
+			}
+		}
+		worst, worstText, start := 0.0, "", 0
+		for _, last := range v.Samples {
+			for start < len(v.Samples)-1 && last.To-v.Samples[start].From > 10*time.Second {
+				start++
+			}
+			first, bits, bytes := v.Samples[start], 0, int64(0)
+			for _, b := range spans {
+				if b.From <= last.To && b.To >= first.From {
+					bits = max(bits, b.Bits)
+				}
+			}
+			for _, i := range senders {
+				bytes += spent(first, last, i)
+			}
+			if share := float64(bytes) * 8 / 10 / float64(bits); bits > 0 && share > worst {
+				worst, worstText = share, fmt.Sprintf("%s>%s carried %d bytes from %s to %s, %.1f%% of its budget:", l.source, l.target, bytes, seconds(first.From), seconds(last.To), 100*share)
+				for _, i := range senders {
+					worstText += fmt.Sprintf(" %s %d", v.Senders[i].Node, spent(first, last, i))
+				}
+			}
+		}
+		if worst > 1 {
+			v.breach("budget", "%s", worstText)
+		}
+		if worst > v.fullest {
+			v.fullest, v.fullestLink = worst, l.source+">"+l.target
+		}
+	}
+}
+
+// checkFailover finds rows that the Reader did not get, though some host had been answering for their partition all along.
+// If that goes for all the rows that it lacked, the lookup need not have failed.
+func (v *verdict) checkFailover() {
+	const before, after, gap = 8 * time.Second, time.Second, 1500 * time.Millisecond
+	answered := make([][partitions][]moment, len(v.Hosts))
+	refused := make([][partitions][]moment, len(v.Hosts))
+	for _, a := range v.Answers {
+		if a.Kind == sweep && a.Table == exactTable {
+			answered[a.Host][a.Partition] = append(answered[a.Host][a.Partition], a.Sent)
+		}
+	}
+	for _, r := range v.Refusals {
+		for p := range partitions {
+			if p == r.Partition || !r.NotReady {
+				refused[r.Host][p] = append(refused[r.Host][p], r.Sent)
+			}
+		}
+	}
+	steady := func(host, p int, from, to moment) bool {
+		if i, _ := slices.BinarySearch(refused[host][p], from); i < len(refused[host][p]) && refused[host][p][i] < to {
+			return false
+		}
+		i, _ := slices.BinarySearch(answered[host][p], from)
+		for _, at := range answered[host][p][i:] {
+			if at-from > gap {
+				return false
+			} else if from = at; from > to {
+				return true
+			}
+		}
+		return false
+	}
+	// A host can refuse for a moment between two sweeps. So one that refused the Reader counts only if such failures go on.
+	streaks := map[string]Span{}
+	for _, f := range v.Failures {
+		var offers []string
+		refusedToo := false
+		for _, p := range f.Partitions {
+			for host, h := range v.Hosts {
+				if h.Region == f.Region && steady(host, p, f.Sent-before, f.Got+after) {
+					offers = append(offers, fmt.Sprintf("%d at %s", p, h.Name))
+					refusedToo = refusedToo || strings.Contains(f.Err, "host "+h.Name+" is not ready")
+					break
+				}
+			}
+		}
+		why := strings.ReplaceAll(f.Err, "\n", "; ")
+		if len(offers) == len(f.Partitions) {
+			streak := streaks[f.Region]
+			if f.Sent > streak.To+200*time.Millisecond {
+				streak.From = f.Sent
+			}
+			if streaks[f.Region] = (Span{streak.From, f.Got}); refusedToo && f.Sent < streak.From+gap {
+				continue
+			}
+			v.breach("failover", "the Reader failed at %s, though each partition had been served for %v, and went on being so %v: %.400s", seconds(f.Sent), before, offers, why)
+		} else if len(offers) > 0 {
+			v.breach("partial", "the Reader left out rows at %s that it could have had %v: %.120s", seconds(f.Sent), offers, why)
+		}
+	}
+}
+
+func (v *verdict) checkCalms() {
+	for _, c := range v.Calms {
+		for _, f := range v.Failures {
+			if f.Region == c.Region && f.Sent >= c.From && f.Got <= c.To {
+				v.breach("outage", "%s: %s failed a lookup at %s: %.300s", c.Promise, f.Region, seconds(f.Sent), strings.ReplaceAll(f.Err, "\n", "; "))
+			}
+		}
+		for _, b := range v.Batches {
+			if c.Region != "" || b.Impatient || b.Fenced || b.Sent < c.From || b.Sent > c.To {
+				continue
+			}
+			if took := min(b.Done, c.To) - b.Sent; took > c.Patience || b.Err != "" && b.Done < c.To && !strings.Contains(b.Err, "canceled") {
+				v.breach("outage", "%s: a publish sent at %s took %s: %s", c.Promise, seconds(b.Sent), seconds(b.Done-b.Sent), b.Err)
+			}
+		}
+	}
+}

@@ -1,0 +1,163 @@
+//go:build linux
+
+// Audit checks Freshet's promises from outside. It records what clients send and get back while
+// nodes fail under load, and then checks the record. See README.md.
+package main
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Exit statuses.
+const (
+	held     = 0
+	broken   = 1 // a promise was broken
+	unusable = 2 // the audit itself could not run
+)
+
+// These flags are passed on to each sandbox as they are.
+var known, changes string
+
+func main() {
+	flags := flag.NewFlagSet("audit", flag.ExitOnError)
+	seed := flags.Uint64("seed", rand.Uint64N(1e6), "chooses the layout, the workload and the faults")
+	rounds := flags.Int("rounds", 1, "how many seeds to play, counting up from --seed")
+	jobs := flags.Int("jobs", max(1, runtime.NumCPU()/2), "how many clusters to run side by side")
+	out := flags.String("out", filepath.Join(os.TempDir(), "freshet-audit"), "where logs and records are kept")
+	freshet := flags.String("freshet", "freshet", "the program under audit")
+	flags.StringVar(&known, "known", "", "checkers, with commas between, whose breaches fail no run")
+	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
+	inside := flags.Bool("inside", false, "play one scenario, in namespaces that are already private")
+	if len(os.Args) < 2 {
+		fatal("give a scenario, all, list, or a record.gz to check again")
+	}
+	what := os.Args[1]
+	flags.Parse(os.Args[2:])
+
+	switch {
+	case what == "list":
+		for _, s := range scenarios {
+			fmt.Printf("%-16s %s\n", s.name, s.about)
+		}
+	case strings.HasSuffix(what, ".gz"):
+		os.Exit(check(loadRecord(what)).print(os.Stdout))
+	case *inside:
+		os.Exit(play(choose(what)[0], *seed, *freshet, *out))
+	default:
+		os.Exit(playAll(choose(what), *seed, *rounds, *jobs, *freshet, *out))
+	}
+}
+
+func choose(names string) (chosen []scenario) {
+	if names == "all" {
+		return scenarios
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })
+		if i < 0 {
+			fatal("there is no scenario %q: try list", name)
+		}
+		chosen = append(chosen, scenarios[i])
+	}
+	return chosen
+}
+
+// playAll plays each scenario in a sandbox of its own, and returns the exit status.
+func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out string) int {
+	fmt.Printf("seed %d: %d runs, %d at a time, kept in %s\n", seed, len(chosen)*rounds, jobs, out)
+	var (
+		mu       sync.Mutex
+		running  sync.WaitGroup
+		slots    = make(chan struct{}, jobs)
+		worst    = held
+		failures []string
+	)
+	for round := range uint64(rounds) {
+		for _, s := range chosen {
+			slots <- struct{}{}
+			running.Go(func() {
+				report, status := sandbox(s, seed+round, freshet, out)
+				<-slots
+				mu.Lock()
+				defer mu.Unlock()
+				fmt.Printf("\n%s", report)
+				if status != held {
+					failures = append(failures, fmt.Sprintf("%s --seed %d (exit %d)", s.name, seed+round, status))
+					worst = max(worst, status)
+				}
+			})
+			time.Sleep(time.Second) // Starting a cluster is the busiest part of a run.
+		}
+	}
+	running.Wait()
+	fmt.Printf("\n%d of %d runs failed\n", len(failures), len(chosen)*rounds)
+	for _, f := range failures {
+		fmt.Println("  " + f)
+	}
+	return worst
+}
+
+// sandbox plays one scenario as the first process of new network, mount and process
+// namespaces. So however it ends, its nodes, links and disks end with it.
+func sandbox(s scenario, seed uint64, freshet, out string) (report []byte, status int) {
+	runtime.LockOSThread() // Pdeathsig follows the thread.
+	defer runtime.UnlockOSThread()
+	must(os.MkdirAll(out, 0o755))
+	dir := get(filepath.Abs(get(os.MkdirTemp(out, fmt.Sprintf("%s-%d-", s.name, seed)))))
+	var output bytes.Buffer
+	fmt.Fprintf(&output, "== %s --seed %d %s (%s)\n", s.name, seed, changes, filepath.Base(dir))
+	cmd := exec.Command(get(os.Executable()), s.name, "--inside", "--seed", fmt.Sprint(seed), "--freshet", freshet, "--out", dir, "--known", known, "--layout", changes)
+	cmd.Stdout, cmd.Stderr = &output, &output
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:   syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,
+		Unshareflags: syscall.CLONE_NEWNS,
+		Pdeathsig:    syscall.SIGKILL,
+	}
+	if err := cmd.Start(); err != nil {
+		fatal("cannot make namespaces, which needs root: %v", err)
+	}
+	watchdog := time.AfterFunc(20*time.Minute, func() { cmd.Process.Kill() })
+	defer watchdog.Stop()
+	cmd.Wait()
+	if status = cmd.ProcessState.ExitCode(); status != held && status != broken {
+		status = unusable
+	}
+	must(os.WriteFile(filepath.Join(dir, "report.txt"), output.Bytes(), 0o644))
+	return output.Bytes(), status
+}
+
+func fatal(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "the audit cannot go on: "+format+"\n", args...)
+	os.Exit(unusable)
+}
+
+func must(err error) {
+	if err != nil {
+		fatal("%v", err)
+	}
+}
+
+func get[T any](value T, err error) T {
+	must(err)
+	return value
+}
+
+// shell runs commands that must succeed.
+func shell(format string, args ...any) {
+	script := fmt.Sprintf(format, args...)
+	if output, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+		fatal("%s: %v: %s", script, err, output)
+	}
+}

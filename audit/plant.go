@@ -1,0 +1,165 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A plant is a false entry that a checker must catch. It is put in a copy of a record in which all held.
+type plant struct {
+	checker, what string
+	falsify       func(r *Record, truth *verdict)
+}
+
+const aHost = origin + 1
+
+var plants = []plant{
+	{"published", "a value with a wrong bit", func(r *Record, t *verdict) { someRow(r, aHost, found).Hash ^= 2 }},
+	{"published", "a true value under a wrong version", func(r *Record, t *verdict) {
+		someRow(r, aHost, func(s Seen) bool { return found(s) && !t.rounded(s.Row) }).Version++
+	}},
+	{"published", "a value served before it was sent", func(r *Record, t *verdict) {
+		f := lastFact(t, hotRow(t))
+		answer(r, aHost, f.sent-time.Second, f.Seen)
+	}},
+	{"absent", `"not found" for a row that exists`, func(r *Record, t *verdict) {
+		someRow(r, aHost, func(s Seen) bool { return found(s) && len(t.writes[s.Row]) == 2 && t.writes[s.Row][1].hash != 0 }).Hash = 0
+	}},
+	{"forward", "the previous version, just after the last", func(r *Record, t *verdict) {
+		facts := t.facts[hotRow(t)]
+		answer(r, aHost, r.Settled+time.Hour, facts[len(facts)-2].Seen)
+	}},
+	{"forward", `"not found" under a lower version`, func(r *Record, t *verdict) {
+		s := *someRow(r, aHost, func(s Seen) bool { return !found(s) && s.Version > 0 })
+		s.Version--
+		answer(r, aHost, r.Settled+time.Hour, s)
+	}},
+	{"fresh", "a row that is 10 ms past the bound", func(r *Record, t *verdict) {
+		first := t.facts[hotRow(t)][0].Seen
+		for _, f := range t.facts[hotRow(t)] {
+			if first = f.Seen; t.superseded(first).Hash != 0 {
+				break
+			}
+		}
+		answer(r, aHost, t.superseded(first).known+r.Bound+10*time.Millisecond, first)
+	}},
+	{"deleted", "a deleted row that returns", func(r *Record, t *verdict) {
+		i := slices.IndexFunc(t.facts, func(f []fact) bool { return len(f) == 2 && found(f[0].Seen) && !found(f[1].Seen) })
+		answer(r, aHost, r.Settled+time.Hour, t.facts[i][0].Seen)
+	}},
+	{"durable", "an acknowledged write that the origin lacks", func(r *Record, t *verdict) {
+		f := lastFact(t, hotRow(t))
+		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Versions: []uint64{f.Version + 1}, Sent: r.Settled, Done: r.Settled})
+	}},
+	{"converge", "a host that ends one version behind", func(r *Record, t *verdict) {
+		facts := t.facts[hotRow(t)]
+		answer(r, aHost, r.Settled+time.Hour, facts[len(facts)-2].Seen)
+		r.Answers[len(r.Answers)-1].Kind = sweep
+	}},
+	{"order", "two writes that land in the wrong order", func(r *Record, t *verdict) {
+		f := t.facts[hotRow(t)][0]
+		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Versions: []uint64{f.Version - 1}, Sent: r.Settled, Done: r.Settled})
+	}},
+	{"retry", "a repeat that gets a new version", func(r *Record, t *verdict) {
+		i := slices.IndexFunc(r.Repeats, func(repeat Repeat) bool { return !t.rounded(r.Batches[repeat.Batch].Rows[0]) })
+		r.Repeats[i].Versions[0]++
+	}},
+	{"fencing", "a replaced writer that is acknowledged", func(r *Record, t *verdict) {
+		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool { return b.Fenced && b.Writer == "by-hand" })]
+		b.Versions = []uint64{1}
+	}},
+	{"fencing", "a replaced writer's value that is served", func(r *Record, t *verdict) {
+		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool {
+			return b.Fenced && b.Writer == "by-hand" && b.Hashes[0] != 0 && !t.rounded(b.Rows[0])
+		})]
+		answer(r, aHost, b.Done, Seen{b.Rows[0], 1, b.Hashes[0]})
+	}},
+	{"scan", "a scan with a row twice", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
+	{"scan", "a scan that lacks rows", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = a.Rows[20:] }},
+	{"readyz", "/readyz passing between refusals", func(r *Record, t *verdict) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true}) }},
+	{"budget", "budgets 3% lower", func(r *Record, t *verdict) {
+		for i := range r.Budgets {
+			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100
+		}
+	}},
+	{"failover", "a Reader that fails beside a good host", func(r *Record, t *verdict) {
+		for at := 10 * time.Second; at < r.Settled; at += time.Second {
+			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted"})
+		}
+	}},
+	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *verdict) {
+		for host := range r.Hosts {
+			r.Refusals = append(r.Refusals, Refusal{host, 1, r.Settled - 10*time.Second, true})
+		}
+		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, r.Settled - 10*time.Second, r.Settled - 10*time.Second, []int{0, 1}, "planted"})
+	}},
+	{"outage", "a failed lookup in a calm", func(r *Record, t *verdict) {
+		r.Calms = append(r.Calms, Calm{Span: Span{0, never}, Region: sites[1]})
+		r.Failures = append(r.Failures, Failure{Region: sites[1], Sent: 1, Got: 2})
+	}},
+	{"outage", "a slow publish in a calm", func(r *Record, t *verdict) { r.Calms = append(r.Calms, Calm{Span: Span{0, never}}) }},
+	{"hang", "a wait that ran out", func(r *Record, t *verdict) { r.Waits[0].Missing = "planted" }},
+	{"crash", "a node that exited", func(r *Record, t *verdict) { r.Crashes = append(r.Crashes, "planted") }},
+	{"not-tested", "a record with no answers", func(r *Record, t *verdict) { r.Answers = nil }},
+}
+
+// plantAll shows that each checker can fail. It returns the exit status.
+func plantAll(r *Record) (status int) {
+	truth := check(r)
+	var saved bytes.Buffer
+	must(gob.NewEncoder(&saved).Encode(r))
+	for _, p := range plants {
+		var copy *Record
+		must(gob.NewDecoder(bytes.NewReader(saved.Bytes())).Decode(&copy))
+		p.falsify(copy, truth)
+		outcome := "caught"
+		if check(copy).counts[p.checker] == 0 {
+			outcome, status = "MISSED", unusable
+		}
+		fmt.Printf("planted: %-10s %s %s\n", p.checker, outcome, p.what)
+	}
+	return status
+}
+
+func found(s Seen) bool { return s.Hash != 0 }
+
+// someRow returns a row from late in a host's answers.
+func someRow(r *Record, host int, fits func(Seen) bool) *Seen {
+	for _, a := range slices.Backward(r.Answers) {
+		if i := slices.IndexFunc(a.Rows, fits); a.Host == host && a.Kind == sweep && i >= 0 {
+			return &a.Rows[i]
+		}
+	}
+	panic("the record has no such answer")
+}
+
+// hotRow returns a row of the exact table that aHost holds, that was often written, and that exists at the end.
+func hotRow(t *verdict) int32 {
+	for row, facts := range t.facts {
+		if n := len(facts); n > 10 && found(facts[n-1].Seen) && found(facts[n-2].Seen) && slices.Contains(t.Hosts[aHost].Partitions, t.Rows[row].Partition) {
+			return int32(row)
+		}
+	}
+	panic("the record has no such row")
+}
+
+func lastFact(t *verdict, row int32) fact { return t.facts[row][len(t.facts[row])-1] }
+
+func answer(r *Record, host int, at moment, s Seen) {
+	row := r.Rows[s.Row]
+	r.Answers = append(r.Answers, Answer{lookup, host, row.Table, row.Partition, at, at, []Seen{s}})
+}
+
+func lastScan(r *Record) *Answer {
+	for i, a := range slices.Backward(r.Answers) {
+		if a.Kind == scan && len(a.Rows) > 100 {
+			return &r.Answers[i]
+		}
+	}
+	panic("the record has no scan")
+}

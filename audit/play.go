@@ -1,0 +1,375 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// wideBudget is for the first load and the last audit.
+const wideBudget = 24_000_000
+
+// A run is one scenario, played on one cluster.
+type run struct {
+	seed                  uint64
+	random                *rand.Rand // For the scenario's own goroutine.
+	freshet, out, scratch string
+	began                 time.Time
+	layout                layout
+	model                 *model
+	net                   *network
+	timeline              *os.File
+
+	ctx          context.Context // Ends the readers.
+	readers      sync.WaitGroup
+	stopWriters  func()
+	acknowledged sync.Map     // By writer, when the last batch to be acknowledged was sent.
+	answered     sync.Map     // By region, when the Reader's last whole answer was asked for.
+	dropping     atomic.Bool  // The stepped table is not to be written.
+	buried       atomic.Int64 // How much of the graveyard has been deleted.
+	newRelays    int
+	originDisk   sync.Mutex // Held from the loss of an origin node's disk until it has rejoined.
+
+	mu      sync.Mutex
+	nodes   []*node
+	record  Record
+	latest  map[int][]Seen // By host, the last sweep's answer for each row.
+	streams map[string]uint64
+}
+
+// play must run in a sandbox. It returns the exit status.
+func play(s scenario, seed uint64, freshet, out string) int {
+	if os.Getpid() != 1 {
+		fatal("--inside is only for the audit's own use")
+	}
+	r := &run{seed: seed, freshet: freshet, out: out, scratch: filepath.Join(out, "scratch"), began: time.Now(),
+		latest: map[int][]Seen{}, streams: map[string]uint64{}}
+	r.random = r.stream(s.name)
+	r.layout, r.model = s.layout(r.random), newModel(r.random)
+	r.layout.change(changes)
+	r.model.layer = r.layout.layer
+	r.timeline = get(os.Create(filepath.Join(out, "timeline.txt")))
+	var stopReaders func()
+	r.ctx, stopReaders = context.WithCancel(context.Background())
+	fmt.Printf("%+v\n", r.layout)
+
+	r.begin()
+	s.play(r)
+	r.settle()
+
+	stopReaders()
+	r.readers.Wait()
+	r.end(syscall.SIGKILL, r.find(anySite)...)
+	r.readLogs()
+	verdict := check(&r.record)
+	status := verdict.print(os.Stdout)
+	if len(verdict.counts) > 0 {
+		r.record.save(filepath.Join(out, "record.gz"))
+	} else if s.plant {
+		status = plantAll(&r.record)
+	}
+	return status
+}
+
+// begin makes the cluster, loads the model over wide links, lowers the budgets, and starts the load.
+func (r *run) begin() {
+	l := r.layout
+	shell("mount -t proc proc /proc; mkdir %s; mount -t tmpfs scratch %[1]s", r.scratch)
+	r.net = newNetwork()
+	r.record = Record{Bound: l.bound, Rows: r.model.rows, Hosts: []Host{origin: {Name: "the origin"}}, Faults: map[string]int{}}
+	r.record.Hosts[origin].Partitions = shard{0, 1}.partitions()
+	for _, t := range r.model.tables {
+		r.record.Tables = append(r.record.Tables, Table{t.name, t.dimension > 0 && t.precision != "exact"})
+	}
+	for i := range l.origins {
+		r.add("origin", 0, fmt.Sprintf("origin-%d", i+1), shard{})
+	}
+	for site := 1; site <= l.regions; site++ {
+		for _, letter := range "abc"[:l.relays] {
+			if l.dedicated {
+				r.add("relay", site, fmt.Sprintf("%s-%c", sites[site], letter), shard{})
+			}
+			for index := 0; index < l.shards && !l.dedicated; index++ {
+				r.add("relay", site, fmt.Sprintf("%s-%d%c", sites[site], index, letter), shard{index, l.shards})
+			}
+		}
+		count := cmp.Or(l.hostShards, l.shards)
+		for index := range count {
+			for i := range l.hosts {
+				r.add("host", site, fmt.Sprintf("%s-%dh%d", sites[site], index, i+1), shard{index, count})
+			}
+		}
+	}
+	r.readers.Go(r.sampleLinks)
+	r.setBudget(wideBudget, 0)
+	r.start(r.find(anySite)...)
+	if problem := r.command(2*time.Minute, "init"); problem != "" {
+		fatal("freshet init: %s", problem)
+	}
+	r.readers.Go(r.sweepOrigin)
+	r.readers.Go(r.watchStatus)
+	r.load()
+	if !r.await("the first load", "P20", time.Minute, r.differences) || !r.awaitReady("P24", time.Minute, r.find(anySite)...) {
+		fatal("the cluster did not begin: %s", r.record.Waits[len(r.record.Waits)-1].Missing)
+	}
+	r.changeBudget(l.budget, l.egress)
+	for site := 1; site <= l.regions; site++ {
+		r.readers.Go(func() { r.rank(site) })
+	}
+	r.startWriters()
+	time.Sleep(15 * time.Second)
+}
+
+// setBudget writes new budgets in every node's file. They may be spent from now on.
+func (r *run) setBudget(bits, egress int) {
+	r.layout.budget, r.layout.egress = bits, egress
+	from := r.now()
+	r.update(func(record *Record) {
+		for _, source := range sites[:r.layout.regions+1] {
+			for _, target := range sites[:r.layout.regions+1] {
+				if target == sites[0] && r.layout.lopsided {
+					record.Budgets = append(record.Budgets, Budget{Span{from, never}, source, target, bits / 12})
+				} else if source != target {
+					record.Budgets = append(record.Budgets, Budget{Span{from, never}, source, target, bits})
+				}
+			}
+		}
+		if egress == 0 {
+			egress = bits * r.layout.regions
+		}
+		record.Budgets = append(record.Budgets, Budget{Span{from, never}, sites[0], "*", egress})
+	})
+	r.configure(r.find(anySite)...)
+}
+
+// changeBudget is setBudget, after which the old budgets end as soon as status shows the new.
+func (r *run) changeBudget(bits, egress int) {
+	from := r.now()
+	r.logf("budget %d, egress %d", bits, egress)
+	r.setBudget(bits, egress)
+	shown := r.await("status shows the new budget", "P39", 30*time.Second, func() string {
+		s := r.status()
+		if len(s.GetLinks()) == 0 {
+			return "no status"
+		}
+		for _, link := range s.Links {
+			if !slices.Contains([]int{bits, bits / 12, egress}, int(link.BudgetBitsPerSecond)) {
+				return link.String()
+			}
+		}
+		return ""
+	})
+	to := r.now()
+	r.update(func(record *Record) {
+		for i := range record.Budgets {
+			if b := &record.Budgets[i]; shown && b.From < from {
+				b.To = min(b.To, to)
+			}
+		}
+	})
+}
+
+// recover waits, under load, for the cluster to be whole again once all faults have ended.
+func (r *run) recover() {
+	r.start(r.find(anySite)...)
+	r.awaitPublishes("P28", 30*time.Second)
+	if !r.awaitReady("P44", 2*time.Minute, r.find(anySite)...) {
+		return
+	}
+	from := r.now()
+	r.await("each Reader gets a whole answer", "P23", 30*time.Second, func() string {
+		for _, region := range sites[1 : r.layout.regions+1] {
+			if sent, ok := r.answered.Load(region); !ok || sent.(moment) < from {
+				return "that of " + region + " did not"
+			}
+		}
+		return ""
+	})
+}
+
+// settle ends the writes, and waits for every host to equal the origin.
+func (r *run) settle() {
+	r.logf("the faults have ended")
+	r.recover()
+	r.stopWriters()
+	r.logf("the writes have ended")
+	time.Sleep(3 * time.Second) // For a whole sweep of the origin.
+	r.await("every host equals the origin", "P20", 2*time.Minute, r.differences)
+	settled := r.now()
+	r.update(func(record *Record) { record.Settled = settled })
+	r.setBudget(wideBudget, 0) // Verify may take only 2% of it.
+	problem := r.command(2*time.Minute, "verify")
+	r.await("freshet verify finds nothing", "P43", 0, func() string { return problem })
+	time.Sleep(3 * time.Second) // For a last sweep of everything.
+}
+
+// differences names a row in which a host's last answer differs from the origin's.
+func (r *run) differences() string {
+	serving := slices.DeleteFunc(r.find(anySite), func(n *node) bool { return !n.serves() })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range serving {
+		if r.latest[n.host] == nil || r.latest[origin] == nil {
+			return n.name + ", or the origin, has never answered"
+		}
+		held := n.shard.partitions()
+		for row, want := range r.latest[origin] {
+			if got := r.latest[n.host][row]; slices.Contains(held, r.model.rows[row].Partition) && (!alike(got, want) || want.Version == 0) {
+				return fmt.Sprintf("%s has %v, and the origin %v", n, got, want)
+			}
+		}
+	}
+	return ""
+}
+
+// await polls until nothing is missing, and records whether that happened within the limit.
+func (r *run) await(what, promise string, limit time.Duration, missing func() string) bool {
+	w := Wait{Span: Span{From: r.now()}, What: what, Promise: promise}
+	for w.Missing = missing(); w.Missing != "" && r.now()-w.From < limit; w.Missing = missing() {
+		time.Sleep(250 * time.Millisecond)
+	}
+	w.To = r.now()
+	r.logf("waited %s for: %s. %s", seconds(w.To-w.From), what, w.Missing)
+	r.update(func(record *Record) { record.Waits = append(record.Waits, w) })
+	return w.Missing == ""
+}
+
+func unready(nodes ...*node) string {
+	for _, n := range nodes {
+		if why := readyz(n); why != "" {
+			return n.name + ": " + why
+		}
+	}
+	return ""
+}
+
+func (r *run) awaitReady(promise string, limit time.Duration, nodes ...*node) bool {
+	what := fmt.Sprint(nodes, " ready")
+	if len(nodes) > 4 {
+		what = fmt.Sprint(len(nodes), " nodes ready")
+	}
+	return r.await(what, promise, limit, func() string { return unready(nodes...) })
+}
+
+func (r *run) awaitPublishes(promise string, limit time.Duration) bool {
+	from := r.now()
+	return r.await("each writer is acknowledged", promise, limit, func() string {
+		for _, writer := range []string{"replaced", "lasting", "by-hand"} {
+			if sent, ok := r.acknowledged.Load(writer); !ok || sent.(moment) < from {
+				return writer + " was not"
+			}
+		}
+		return ""
+	})
+}
+
+// awaitWarning waits until status has, or no longer has, a warning.
+func (r *run) awaitWarning(promise string, limit time.Duration, code string, present bool) bool {
+	return r.await(fmt.Sprintf("warning %s is %v", code, present), promise, limit, func() string {
+		s := r.status()
+		for _, w := range s.GetWarnings() {
+			if w.Code == code && present {
+				return ""
+			} else if w.Code == code {
+				return w.Text
+			}
+		}
+		if s == nil || present {
+			return "status does not say so"
+		}
+		return ""
+	})
+}
+
+// served begins a time in which some regions, or all, must fail no lookup.
+func (r *run) served(promise string, regions ...int) (end func()) {
+	from := r.now()
+	return func() {
+		span := Span{from, r.now()}
+		r.update(func(record *Record) {
+			for site := 1; site <= r.layout.regions; site++ {
+				if len(regions) == 0 || slices.Contains(regions, site) {
+					record.Calms = append(record.Calms, Calm{Span: span, Region: sites[site], Promise: promise})
+				}
+			}
+		})
+	}
+}
+
+// published begins a time in which every publish must be acknowledged within some patience.
+func (r *run) published(promise string, patience time.Duration) (end func()) {
+	from := r.now()
+	return func() {
+		calm := Calm{Span: Span{from, r.now()}, Promise: promise, Patience: patience}
+		r.update(func(record *Record) { record.Calms = append(record.Calms, calm) })
+	}
+}
+
+var crashLine = regexp.MustCompile(`(?m)^(panic:|fatal error:|.*DATA RACE|.*panic serving).*$`)
+
+// readLogs finds the panics of nodes that the audit ended before it noticed.
+func (r *run) readLogs() {
+	for _, n := range r.nodes {
+		log, _ := os.ReadFile(filepath.Join(r.out, n.name+".log"))
+		if line := crashLine.Find(log); line != nil {
+			r.crashed("%s logged %s", n, bytes.TrimSpace(line))
+		}
+	}
+}
+
+func (r *run) update(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.record)
+}
+
+func (r *run) now() moment { return time.Since(r.began) }
+
+// logf puts something that the audit did in the timeline. observef puts in what it saw, indented.
+func (r *run) logf(format string, args ...any) {
+	fmt.Fprintf(r.timeline, "%8s %s %s\n", seconds(r.now()), time.Now().UTC().Format("15:04:05.000"), strings.TrimSpace(fmt.Sprintf(format, args...)))
+}
+
+func (r *run) observef(format string, args ...any) {
+	fmt.Fprintf(r.timeline, "\t%8s %s\n", seconds(r.now()), fmt.Sprintf(format, args...))
+}
+
+// stream returns random numbers that depend only on the seed, the name, and how often the name was used before.
+func (r *run) stream(name string) *rand.Rand {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.streams[name]++
+	return rand.New(rand.NewPCG(r.seed, xxh3.HashString(name)+r.streams[name]))
+}
+
+func seconds(d time.Duration) string { return fmt.Sprintf("%.2fs", d.Seconds()) }
+
+// between draws a time from a range of seconds.
+func between(random *rand.Rand, least, most float64) time.Duration {
+	return time.Duration((least + (most-least)*random.Float64()) * float64(time.Second))
+}
+
+// sleep returns false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}

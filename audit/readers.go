@@ -1,0 +1,360 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+)
+
+func (r *run) as(role string) grpc.DialOption { return get(client.TLS(r.path("certs", role))) }
+
+// dial connects to one node, without the Go client.
+func (r *run) dial(n *node, as, to string) *grpc.ClientConn {
+	authority := x509.NewCertPool()
+	authority.AppendCertsFromPEM(get(os.ReadFile(r.path("certs", as, "ca.crt"))))
+	pair := get(tls.LoadX509KeyPair(r.path("certs", as, "tls.crt"), r.path("certs", as, "tls.key")))
+	return get(grpc.NewClient("passthrough:///"+n.ip+port,
+		grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: authority, Certificates: []tls.Certificate{pair}, ServerName: to + ".freshet"})),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.3, MaxDelay: 200 * time.Millisecond},
+			MinConnectTimeout: 2 * time.Second,
+		})))
+}
+
+// A line is a connection to a node, which is made anew for each of the node's lives.
+type line struct {
+	*grpc.ClientConn
+	process *process
+}
+
+// connect returns false if the node is not running.
+func (l *line) connect(r *run, n *node, as, to string) bool {
+	p := n.alive()
+	if p != nil && p != l.process {
+		if l.ClientConn != nil {
+			l.Close()
+		}
+		l.ClientConn, l.process = r.dial(n, as, to), p
+	}
+	return p != nil
+}
+
+var probes = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// readyz returns "" if a node is ready, and else why it is not.
+func readyz(n *node) string {
+	response, err := probes.Get("http://" + n.ip + port + "/readyz")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return ""
+	}
+	why, _ := io.ReadAll(response.Body)
+	return fmt.Sprintf("%d %s", response.StatusCode, strings.TrimSpace(string(why)))
+}
+
+func notReady(err error) *freshetv1.NotReady {
+	for _, detail := range status.Convert(err).Details() {
+		if refusal, ok := detail.(*freshetv1.NotReady); ok {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// swept records a sweep, as its difference from the host's last answers.
+func (r *run) swept(a Answer, all []Seen) {
+	r.update(func(record *Record) {
+		if r.latest[a.Host] == nil {
+			r.latest[a.Host] = make([]Seen, len(r.model.rows))
+		}
+		latest := r.latest[a.Host]
+		for _, s := range all {
+			if latest[s.Row] != s {
+				latest[s.Row] = s
+				a.Rows = append(a.Rows, s)
+			}
+		}
+		record.Answers = append(record.Answers, a)
+	})
+}
+
+// split cuts values that lie end to end.
+func split(values []byte, lengths []uint32, count int) (each [][]byte) {
+	for i := range count {
+		length := len(values) / (count - i)
+		if len(lengths) == count {
+			length = min(int(lengths[i]), len(values))
+		}
+		each, values = append(each, values[:length]), values[length:]
+	}
+	return each
+}
+
+// sweepHost asks a host for all of its rows, again and again. It asks more often while it is refused,
+// and most often just after a start, so that it gets the first answers that the host gives.
+func (r *run) sweepHost(n *node) {
+	var l line
+	var due [partitions]time.Time
+	var lastProbe, lastLog time.Time
+	ask := func(table, p int) (err error) {
+		rows := r.model.cells[table][p]
+		if len(rows) == 0 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		request := &freshetv1.LookupRequest{Table: r.model.tables[table].name, Ids: r.model.ids(rows)}
+		sent := r.now()
+		response, err := freshetv1.NewLookupServiceClient(l).Lookup(ctx, request)
+		got := r.now()
+		if err != nil {
+			refusal := Refusal{n.host, p, sent, notReady(err) != nil}
+			r.update(func(record *Record) { record.Refusals = append(record.Refusals, refusal) })
+			return err
+		}
+		all := make([]Seen, len(rows))
+		for i, value := range split(response.Values, response.Lengths, len(rows)) {
+			all[i] = Seen{Row: rows[i], Version: response.Versions[i]}
+			if response.Found[i] {
+				all[i].Hash = hash(value)
+			}
+		}
+		r.swept(Answer{Kind: sweep, Host: n.host, Table: table, Partition: p, Sent: sent, Got: got}, all)
+		return nil
+	}
+	for sleep(r.ctx, 25*time.Millisecond) && !n.retired.Load() {
+		if !l.connect(r, n, "reader", "host") {
+			refusal := Refusal{Host: n.host, Sent: r.now()}
+			r.update(func(record *Record) { record.Refusals = append(record.Refusals, refusal) })
+			due = [partitions]time.Time{}
+			continue
+		}
+		for _, p := range n.shard.partitions() {
+			if time.Now().Before(due[p]) {
+				continue
+			}
+			var err error
+			for table := 0; table < len(r.model.tables) && err == nil; table++ {
+				err = ask(table, p)
+			}
+			if err == nil {
+				due[p] = time.Now().Add(700 * time.Millisecond)
+				continue
+			}
+			refusal := notReady(err)
+			if refusal == nil {
+				break
+			}
+			if time.Since(l.process.started) > 2*time.Second {
+				due[p] = time.Now().Add(200 * time.Millisecond)
+			}
+			if time.Since(lastProbe) > 500*time.Millisecond {
+				lastProbe = time.Now()
+				probe := Probe{Host: n.host, Sent: r.now(), Ready: readyz(n) == "", Refused: notReady(ask(exactTable, p)) != nil}
+				r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
+			}
+			if time.Since(lastLog) > 5*time.Second {
+				lastLog = time.Now()
+				r.observef("%s refuses partition %d: %s", n, p, refusal.Reason)
+			}
+		}
+	}
+}
+
+// scanHost scans one of a host's tables every few seconds, in small pages.
+func (r *run) scanHost(n *node) {
+	var l line
+	random := r.stream("scan " + n.name)
+	for sleep(r.ctx, between(random, 2, 6)) && !n.retired.Load() {
+		if !l.connect(r, n, "reader", "host") {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
+		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(len(r.model.tables)), Sent: r.now()}
+		request := &freshetv1.ScanRequest{Table: r.model.tables[a.Table].name, PageSize: 500}
+		for {
+			page, err := freshetv1.NewLookupServiceClient(l).Scan(ctx, request)
+			if err != nil {
+				break
+			}
+			for i, value := range split(page.Values, page.Lengths, len(page.Ids)) {
+				row, known := r.model.byID[a.Table][page.Ids[i]]
+				if !known {
+					row = int32(r.model.tables[a.Table].first) // The published check then rejects its value.
+					value = nil
+				}
+				a.Rows = append(a.Rows, Seen{row, page.Versions[i], hash(value)})
+			}
+			if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+				a.Got = r.now()
+				r.update(func(record *Record) { record.Answers = append(record.Answers, a) })
+				break
+			}
+		}
+		cancel()
+	}
+}
+
+// sweepOrigin reads all rows from the origin, again and again, through any of its nodes.
+func (r *run) sweepOrigin() {
+	lines := map[*node]*line{}
+	random := r.stream("origin reads")
+	for p := 0; sleep(r.ctx, 80*time.Millisecond); p = (p + 1) % partitions {
+		n := pick(random, r.origins())
+		if lines[n] == nil {
+			lines[n] = &line{}
+		}
+		if !lines[n].connect(r, n, "operator", "origin") {
+			continue
+		}
+		for table := range r.model.tables {
+			if !r.readOrigin(lines[n], table, p) {
+				break
+			}
+		}
+	}
+}
+
+func (r *run) readOrigin(l *line, table, p int) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	rows := r.model.cells[table][p]
+	size := len(rows)
+	if size == 0 {
+		return true
+	} else if table == denseTable {
+		size = 1
+	}
+	a := Answer{Kind: sweep, Host: origin, Table: table, Partition: p, Sent: r.now()}
+	var all []Seen
+	for chunk := range slices.Chunk(rows, size) {
+		response, err := freshetv1.NewPublishServiceClient(l).Read(ctx, &freshetv1.ReadRequest{Table: r.model.tables[table].name, Ids: r.model.ids(chunk)})
+		if err != nil {
+			return false
+		}
+		for i, row := range chunk {
+			s := Seen{Row: row, Version: response.Versions[i]}
+			if len(response.Values[i]) > 0 {
+				s.Hash = hash(response.Values[i])
+			}
+			all = append(all, s)
+		}
+	}
+	a.Got = r.now()
+	r.swept(a, all)
+	return true
+}
+
+// rank looks up mostly hot rows through the Go Reader, as a ranker would. It keeps one Reader for the whole run.
+func (r *run) rank(site int) {
+	random := r.stream("ranker " + sites[site])
+	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader")))
+	defer reader.Close()
+	for sleep(r.ctx, 50*time.Millisecond) {
+		table := pick(random, []int{exactTable, exactTable, stepTable, autoTable})
+		rows := r.model.draw(random, table, 60)
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		sent := r.now()
+		result, err := reader.Lookup(ctx, r.model.tables[table].name, r.model.ids(rows))
+		got := r.now()
+		cancel()
+		if err == nil {
+			r.answered.Store(sites[site], sent)
+		}
+		byHost := map[string][]Seen{}
+		var missing []int
+		for i, row := range rows {
+			if result == nil || result.Hosts[i] == "" {
+				missing = append(missing, r.model.rows[row].Partition)
+				continue
+			}
+			s := Seen{Row: row, Version: result.Versions[i]}
+			if result.Found[i] {
+				s.Hash = hash(result.Value(i))
+			}
+			byHost[result.Hosts[i]] = append(byHost[result.Hosts[i]], s)
+		}
+		r.update(func(record *Record) {
+			record.Lookups++
+			for name, seen := range byHost {
+				host := slices.IndexFunc(record.Hosts, func(h Host) bool { return h.Name == name })
+				record.Answers = append(record.Answers, Answer{Kind: lookup, Host: host, Table: table, Sent: sent, Got: got, Rows: seen})
+			}
+			if err != nil || len(missing) > 0 {
+				slices.Sort(missing)
+				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err)})
+			}
+		})
+	}
+}
+
+// sampleLinks reads the kernel's counters, and notes how late the audit itself runs.
+func (r *run) sampleLinks() {
+	kernel := newCounters()
+	for last := r.now(); sleep(r.ctx, 20*time.Millisecond); {
+		from := r.now()
+		bytes := kernel.read()
+		sample := Sample{Span{from, r.now()}, bytes}
+		r.update(func(record *Record) {
+			record.Lateness = max(record.Lateness, from-last)
+			if bytes != nil {
+				record.Samples = append(record.Samples, sample)
+			}
+		})
+		last = from
+	}
+}
+
+// status returns nil if no origin node answers.
+func (r *run) status() *freshetv1.StatusResponse {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	response, _ := client.Status(ctx, addresses(r.origins()), r.as("monitor"))
+	return response
+}
+
+// watchStatus logs what the cluster says of itself. No check rests on this log.
+func (r *run) watchStatus() {
+	for sleep(r.ctx, 3*time.Second) {
+		s, text := r.status(), "status:"
+		for _, g := range s.GetGroups() {
+			text += " " + strings.TrimPrefix(g.Leader, "origin") + ","
+		}
+		for _, region := range s.GetRegions() {
+			text += fmt.Sprintf(" %s %s old, %d wait, %d/%d ready;", region.Name, seconds(region.FrontierAge.AsDuration()), region.BacklogRows, region.HostsReady, region.Hosts)
+		}
+		for _, link := range s.GetLinks() {
+			text += fmt.Sprintf(" %.2s>%.2s %.0f%%", link.From, link.To, 100*link.UsedBitsPerSecond/link.BudgetBitsPerSecond)
+		}
+		for _, t := range s.GetTables() {
+			if t.Precision == "auto" {
+				text += fmt.Sprintf("; auto %g", t.GetStep())
+			}
+		}
+		for _, w := range s.GetWarnings() {
+			text += fmt.Sprintf("\n\t\t%s %s: %.220s", w.Code, w.Subject, w.Text)
+		}
+		r.observef("%s", text)
+	}
+}

@@ -1,0 +1,187 @@
+//go:build linux
+
+package main
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"os"
+	"time"
+)
+
+// A moment is a time since the run began. One monotonic clock times everything.
+type moment = time.Duration
+
+const never = moment(1 << 62)
+
+// A Record is all that the checkers know. Rows are numbered across the tables.
+type Record struct {
+	Bound  time.Duration
+	Tables []Table
+	Rows   []Row
+	Hosts  []Host // Hosts[origin] stands for the origin's Read.
+
+	Batches []*Batch
+	Opens   []Open
+	Repeats []Repeat
+
+	Answers  []Answer
+	Refusals []Refusal
+	Probes   []Probe
+	Failures []Failure
+
+	Senders []Sender
+	Samples []Sample
+	Budgets []Budget
+
+	Losses    []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
+	Overrides []moment // When each `freshet override` returned.
+	Calms     []Calm
+	Waits     []Wait
+	Crashes   []string
+	Settled   moment // From here on nothing was written, and every host had had time to catch up.
+
+	Faults   map[string]int
+	Lookups  int           // By the Go Reader, failed or not.
+	Lateness time.Duration // The longest that the audit itself was kept from running.
+}
+
+type Table struct {
+	Name    string
+	Rounded bool
+}
+
+type Row struct {
+	Table, Partition int
+	ID               uint64
+}
+
+const origin = 0
+
+type Host struct {
+	Name, Region string
+	Partitions   []int
+	Amnesiac     bool // It and all above it lost their folders, so nothing could keep it from going backward.
+	Retired      bool // Stopped for good, so it need not converge.
+}
+
+type Span struct{ From, To moment }
+
+// A Batch is one publish. Writer, Epoch and Sequence give the order in which it was submitted.
+type Batch struct {
+	Writer          string
+	Epoch, Sequence int
+	Rows            []int32
+	Hashes          []uint64 // Zero is a delete.
+	Sent, Done      moment
+	Versions        []uint64 // Zero, or nil, where there was no acknowledgement.
+	Impatient       bool     // Given a short timeout on purpose.
+	Fenced          bool
+	Err             string
+}
+
+// An Open is an answered OpenWriter.
+type Open struct {
+	Writer string
+	Epoch  int
+	Done   moment
+}
+
+// A Repeat is the answer to a batch that was sent again, under its stamp, after its acknowledgement.
+type Repeat struct {
+	Batch    int
+	Done     moment
+	Versions []uint64
+}
+
+type Kind int
+
+const (
+	// A sweep asks for all rows of a table and partition. Its Rows are those that differ from the last such answer.
+	sweep Kind = iota
+	// A lookup came through the Go Reader.
+	lookup
+	// A scan is a whole scan of a table.
+	scan
+)
+
+type Answer struct {
+	Kind                   Kind
+	Host, Table, Partition int
+	Sent, Got              moment
+	Rows                   []Seen
+}
+
+type Seen struct {
+	Row     int32
+	Version uint64
+	Hash    uint64 // Zero is "not found".
+}
+
+// A Refusal is a sweep that failed. Unless NotReady, it stands for all partitions.
+type Refusal struct {
+	Host, Partition int
+	Sent            moment
+	NotReady        bool
+}
+
+// A Probe is a call of /readyz, made just after a refusal. Refused says that the same lookup was then refused again.
+type Probe struct {
+	Host           int
+	Sent           moment
+	Ready, Refused bool
+}
+
+// A Failure is a lookup that the Go Reader could not complete.
+type Failure struct {
+	Region     string
+	Sent, Got  moment
+	Partitions []int
+	Err        string
+}
+
+// A Sender is a kernel counter of what one node sends to another site.
+type Sender struct{ Node, From, To string }
+
+// A Sample holds each Sender's Ethernet bytes so far, read at some time within the Span.
+type Sample struct {
+	Span
+	Bytes []int64
+}
+
+// A Budget may be spent on a link during the Span. Target "*" is the site's egress.
+type Budget struct {
+	Span
+	Source, Target string
+	Bits           int
+}
+
+// A Calm is a time in which the documents promise that a region fails no lookup,
+// or, if Region is empty, that each publish is acknowledged within Patience.
+type Calm struct {
+	Span
+	Region, Promise string
+	Patience        time.Duration
+}
+
+// A Wait is for something that must happen within a limit.
+type Wait struct {
+	Span
+	What, Promise string
+	Missing       string // Empty if it happened.
+}
+
+func (r *Record) save(path string) {
+	file := get(os.Create(path))
+	zip := get(gzip.NewWriterLevel(file, gzip.BestSpeed))
+	must(gob.NewEncoder(zip).Encode(r))
+	must(zip.Close())
+	must(file.Close())
+}
+
+func loadRecord(path string) (r *Record) {
+	file := get(os.Open(path))
+	defer file.Close()
+	must(gob.NewDecoder(get(gzip.NewReader(file))).Decode(&r))
+	return r
+}

@@ -1,0 +1,835 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+type scenario struct {
+	name, about string
+	layout      func(*rand.Rand) layout
+	play        func(*run)
+	plant       bool // If all held, plant false entries in its record.
+}
+
+const (
+	second = time.Second
+	length = 100 * second // Of most scenarios' faults.
+	limit  = 2 * time.Minute
+)
+
+// scenarios has those that can take longest first.
+var scenarios = []scenario{
+	{name: "thin", about: "in a mesh, six relays share the least budget, and a region is cut off for 6 s", layout: with(mesh, thin, threeOrigins), play: func(r *run) {
+		hold(6*second, r.cut(r.find(1), r.abroad(1)))
+		r.awaitWarning("P10", time.Minute, "region_silent", false)
+	}},
+	{name: "reshard", about: "a region goes to another number of shards, on a full mesh", layout: with(mesh, roomyBound, small), play: reshard},
+	{name: "rolling", about: "every node is restarted in turn, and no call may fail", layout: with(either, roomyBound, small), play: rolling},
+	{name: "sick", about: "origin nodes and relays stutter or lose packets, one at a time, and no lookup may fail", layout: with(either, roomyBound), play: sick},
+	{name: "change-relays", about: "relays are replaced one by one, and no lookup may fail", layout: with(either, roomyBound), play: changeRelays},
+	{name: "change-in-chaos", about: "relays are replaced while nodes restart", layout: either, play: changeInChaos},
+	{name: "replace-all", about: "all of a shard's relays are lost or cut off, and new ones are listed, while hosts restart", layout: with(either, tightBound), play: replaceAll},
+	{name: "replace-ahead", about: "a relay that is ahead of its sibling is replaced, while its hosts restart", layout: with(either, longBound), play: replaceAhead},
+	{name: "call-off", about: "changes of relays reach the files one by one, and are called off half way", layout: either, play: callOff},
+	{name: "storm", about: "a region is cut off until tombstones expire, and the others may fail no lookup", layout: with(either, roomyBound), play: storm},
+	{name: "first-link", about: "direct regions get their first link to each other, while nodes restart", layout: with(direct, noEgress), play: firstLink},
+	{name: "restore", about: "the whole origin is restored from an older backup", layout: either, play: restoreOrigin},
+	{name: "override", about: "two origin nodes are lost, and the third goes on after freshet override", layout: with(either, threeOrigins), play: override},
+	{name: "override-stuck", about: "one origin node is gone and another has restarted; the override may lose nothing", layout: with(either, threeOrigins, small, disks, longBound), play: overrideStuck},
+	{name: "override-early", about: "as override-stuck, but the two nodes that are up have only just stopped being cut from each other", layout: with(either, threeOrigins, small, disks, longBound), play: func(r *run) {
+		overrideBeside(r, func(mend func()) { hold(between(r.random, 6, 14), mend) })
+	}},
+	{name: "two-disks", about: "two origin nodes come back on bad folders; what the third had may not be lost", layout: with(either, threeOrigins, small, longBound), play: twoDisks},
+	{name: "replace", about: "an origin node is lost, and freshet replace moves its seats", layout: with(either, disks, threeOrigins), play: replace},
+	{name: "one-down", about: "one relay, origin node or link at a time is dead for longer than the bound, and no lookup may fail", layout: with(either, roomyBound), play: oneDown},
+	{name: "bad-path", about: "one node at a time has a bad path to some others for longer than the bound, and no lookup may fail", layout: with(either, threeOrigins, quick), play: badPath},
+	{name: "siblings-cut", about: "siblings are cut only from each other, and no lookup may fail", layout: with(either, roomyBound), play: siblingsCut},
+	{name: "halves", about: "siblings are cut from each other until each can serve only half, and then their plain host dies", layout: with(direct, small, tightBound, twoServingRelays), play: func(r *run) {
+		pair := r.find(1, "relay")
+		mend := r.cut(pair[:1], pair[1:])
+		time.Sleep(r.layout.bound + 5*second)
+		hold(15*second, r.kill(r.hostsOf(pair[0])...), mend)
+	}},
+	{name: "slow-link", about: "a link carries less than its budget", layout: with(either, tightBound), play: slowLink},
+	{name: "round-slow-link", about: "in a mesh with room to spare, one link carries a small part of its budget, and no lookup may fail", layout: with(mesh, roomyBound, spare), play: func(r *run) {
+		from, to := r.anyLink(r.random)
+		end := r.served("P25")
+		hold(length, r.slow(from, to, 2+r.random.IntN(8)), end)
+	}},
+	{name: "large-layers", about: "all kinds of fault, while dense layers of up to 3 MB take seconds to cross", layout: with(either, small, largeLayers), play: chaos},
+	{name: "chaos-direct", about: "all kinds of fault at once, on direct links", layout: with(direct, disks), play: chaos},
+	{name: "chaos-mesh", about: "all kinds of fault at once, in a mesh", layout: with(mesh, disks), play: chaos},
+	{name: "power", about: "losses of power that drop unsynced writes: single nodes, regions, the origin, everything", layout: with(either, disks), play: power},
+	{name: "tangle", about: "hosts restart while one relay is behind and the other is away", layout: with(either, disks), play: func(r *run) {
+		r.chaos(length, 4, []mischief{tangle}, []mischief{tangle})
+	}},
+	{name: "both-relays", about: "a shard loses both relays at once, with their folders", layout: either, play: func(r *run) {
+		r.chaos(length, 10, []mischief{loseBothRelays}, []mischief{badFolder("host"), restart("origin"), cutLink})
+	}},
+	{name: "origin-chaos", about: "all kinds of fault at the origin", layout: with(direct, disks, small, threeOrigins), play: func(r *run) {
+		r.chaos(length, 2, []mischief{badFolder("origin"), badFolder("origin"), rollBackBesideLaggard, restart("origin"), freeze("origin"), cutPower("origin"), restartOrigin},
+			[]mischief{isolate("origin"), loseAcknowledgements, sicken("origin")})
+	}},
+	{name: "sublease", about: "relays of a full mesh lose sight of each other and of their links, and must keep the budgets", layout: with(mesh, threeRegions, heavy), play: sublease},
+	{name: "islands", about: "parts of the cluster are cut off past the bound, some with a deposed leader, and restart meanwhile", layout: with(either, shortBound), play: func(r *run) {
+		r.chaos(length, 6, []mischief{island}, []mischief{restart("host", "relay"), freeze("origin", "relay", "host")})
+	}},
+	{name: "tombstones", about: "all kinds of fault, with a bound so short that tombstones expire meanwhile", layout: with(either, shortBound, disks), play: chaos},
+	{name: "crash-loops", about: "nodes are killed again and again as they start", layout: with(either, small), play: func(r *run) {
+		r.chaos(length*3/4, 3, []mischief{crashLoop("origin")}, []mischief{crashLoop("relay")}, []mischief{crashLoop("host", "relay")})
+	}},
+	{name: "lopsided", about: "the way back to the origin has a twelfth of the budget, through restarts and cuts", layout: with(direct, lopsided), play: strainLinks},
+	{name: "restore-and-wipe", about: "the origin is restored from an older backup, and then one relay or host at a time loses its folder", layout: with(either, small), play: restoreAndWipe},
+	{name: "restore-unseen", about: "the origin is restored from an older backup, and a relay loses its folder while its sibling is away", layout: with(either, small), play: restoreUnseen},
+	{name: "restore-host", about: "the origin is restored and the relays lose their folders; a plain host crashes, and keeps its own", layout: with(direct, small, longBound), play: restoreHost},
+	{name: "tables", about: "a table is dropped and used again, and precisions change, while nodes come back on old folders", layout: with(either, shortBound), play: tables},
+	{name: "budgets", about: "budgets are lowered and raised while nodes restart", layout: either, play: budgets},
+	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
+}
+
+// The load outruns every budget here, but a region that is left in peace stays within the target.
+
+func direct(random *rand.Rand) layout {
+	l := layout{regions: 2, shards: 1 + random.IntN(2), hosts: 1, relays: 2, origins: 3, load: 100, layer: 1500, budget: 600_000, target: 20 * second, bound: 30 * second}
+	l.dedicated = random.IntN(5) == 0
+	if l.dedicated {
+		l.hosts = 2
+	}
+	if random.IntN(3) == 0 {
+		l.egress = l.budget * 9 / 5
+	}
+	if random.IntN(5) == 0 {
+		l.memory = "1MiB"
+	}
+	if random.IntN(2) == 0 { // A host that refuses for age cannot show that it would have gone backward.
+		l.bound = 150 * second
+	}
+	switch random.IntN(8) {
+	case 0:
+		l.shards, l.relays = 1, 3
+	case 1:
+		l.hostShards = 3 - l.shards
+	case 2:
+		l.origins = 5
+	}
+	return l
+}
+
+func mesh(random *rand.Rand) layout {
+	l := direct(random)
+	l.mesh, l.budget, l.egress = true, 400_000, 0
+	if random.IntN(3) == 0 {
+		threeRegions(&l)
+	}
+	return l
+}
+
+func either(random *rand.Rand) layout {
+	return pick(random, []func(*rand.Rand) layout{direct, mesh})(random)
+}
+
+func with(base func(*rand.Rand) layout, changes ...func(*layout)) func(*rand.Rand) layout {
+	return func(random *rand.Rand) layout {
+		l := base(random)
+		for _, change := range changes {
+			change(&l)
+		}
+		return l
+	}
+}
+
+func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000 }
+func threeOrigins(l *layout)     { l.origins = 3 }
+func heavy(l *layout)            { l.load = 170 }
+func spare(l *layout)            { l.budget *= 4 }
+func largeLayers(l *layout)      { l.layer, l.budget, l.egress = 750_000, 6*l.budget, 6*l.egress }
+func twoServingRelays(l *layout) { l.relays, l.dedicated = 2, false }
+func disks(l *layout)            { l.disks = true }
+func small(l *layout)            { l.shards = 1 }
+func noEgress(l *layout)         { l.egress = 0 }
+
+func shortBound(l *layout) {
+	l.target, l.bound, l.budget, l.egress = 6*second, 10*second, 2*l.budget, 2*l.egress
+}
+func lopsided(l *layout) { l.lopsided, l.budget, l.egress, l.load = true, 1_200_000, 0, 200 }
+
+func thin(l *layout) {
+	l.regions, l.shards, l.relays, l.hosts, l.dedicated = 2, 3, 2, 0, false
+	l.budget, l.egress, l.load, l.target, l.bound = 100_000, 0, 6, 40*second, 60*second
+}
+
+// roomyBound is for scenarios in which no lookup may fail. The seconds that a failover takes do not shrink
+// with the target, so with only 10 s between target and bound, a refusal would say nothing about the defaults.
+func roomyBound(l *layout) { l.bound = 50 * second }
+
+// quick is roomyBound for a shorter target, so that a fault need not last so long.
+func quick(l *layout) {
+	l.target, l.bound, l.budget, l.egress = 10*second, 35*second, l.budget*3/2, l.egress*3/2
+}
+
+func longBound(l *layout)  { l.bound = 150 * second }
+func tightBound(l *layout) { l.bound = 30 * second }
+
+func control(r *run) {
+	hold(40*second, r.served("P7"), r.published("P28", 5*second))
+}
+
+func chaos(r *run) {
+	r.chaos(length, 5,
+		[]mischief{restart("origin"), freeze("origin"), badFolder("origin"), isolate("origin"), sicken("origin"), loseAcknowledgements, restartOrigin},
+		[]mischief{restart("relay"), freeze("relay"), badFolder("relay"), badFolder("relay"), isolate("relay"), sicken("relay"), restartRegion},
+		[]mischief{restart("host"), badFolder("host"), freeze("host"), isolate("host"), cutSiblings, cutLink, cutRelayLink, badLink})
+}
+
+func power(r *run) {
+	region := func(r *run, random *rand.Rand) { r.restartSite(random, r.anyRegion(random), r.powerOff) }
+	allOrigins := func(r *run, random *rand.Rand) { r.restartSite(random, 0, r.powerOff) }
+	r.chaos(length*3/4, 5, []mischief{cutPower("origin"), allOrigins}, []mischief{cutPower("relay"), cutPower("relay"), cutPower("host"), region})
+	r.recover()
+	// What was acknowledged must now be on two disks, since the third is lost too.
+	end := r.powerOff(shuffled(r.random, r.find(anySite))...)
+	r.spoil(pick(r.random, r.origins()), r.random)
+	hold(second, end)
+}
+
+func sublease(r *run) {
+	r.chaos(length*3/2, 3,
+		[]mischief{cutSiblings, splitRelays, splitRelays, isolate("relay")},
+		[]mischief{restart("relay"), freeze("relay"), sicken("relay"), restart("origin"), freeze("origin")},
+		[]mischief{cutLink, cutRelayLink, badLink})
+}
+
+func strainLinks(r *run) {
+	r.chaos(length*3/4, 6, []mischief{cutLink, badLink, badLink}, []mischief{restartRegion, restartOrigin, freeze("origin", "relay"), crashLoop("origin", "relay")})
+}
+
+// tables follows docs/snapshots.md, "Adding and dropping a table", and docs/precision.md, "Switch it on".
+func tables(r *run) {
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	faults.Go(func() {
+		r.chaos(length, 4, []mischief{badFolder("relay", "host"), loseBothRelays}, []mischief{badFolder("origin"), restart("origin"), cutLink, island})
+	})
+	edit := func(retired bool) {
+		r.model.mu.Lock()
+		r.model.tables[stepTable].retired = retired
+		r.model.tables[autoTable].precision = pick(r.random, []string{"auto", "exact", "2^-5", "2^-12"})
+		r.model.mu.Unlock()
+		r.configure(r.find(anySite)...)
+	}
+	for range 2 {
+		time.Sleep(between(r.random, 2, 10))
+		r.dropping.Store(true)
+		time.Sleep(2 * second)
+		edit(true)
+		r.fault("drop")
+		for group := range groups {
+			r.drop(stepTable, group)
+		}
+		time.Sleep(between(r.random, 0, 25))
+		edit(false)
+		time.Sleep(3 * second)
+		r.dropping.Store(false)
+	}
+}
+
+func budgets(r *run) {
+	usual := r.layout.budget
+	for range 4 {
+		r.changeBudget(pick(r.random, []int{usual / 2, usual * 3 / 4, usual, usual * 3}), 0)
+		r.chaos(12*second, 3, []mischief{cutPower("origin", "relay"), cutSiblings, restart("origin", "relay")})
+	}
+	r.changeBudget(usual, 0)
+}
+
+func slowLink(r *run) {
+	from, to := r.anyLink(r.random)
+	end := r.slow(from, to, 10+r.random.IntN(60))
+	r.chaos(length*3/4, 8, []mischief{restart("host", "relay"), restart("origin")})
+	end()
+}
+
+// rolling follows docs/guide.md, "Upgrade".
+func rolling(r *run) {
+	defer r.served("P36")()
+	defer r.published("P36", 5*second)()
+	roll := func(nodes []*node) {
+		for _, n := range nodes {
+			r.stop(n)()
+			r.awaitReady("P24", limit, n)
+		}
+	}
+	roll(shuffled(r.random, r.origins()))
+	var regions sync.WaitGroup
+	for site := 1; site <= r.layout.regions; site++ {
+		nodes := slices.Concat(shuffled(r.random, r.find(site, "relay")), r.find(site, "host"))
+		regions.Go(func() { roll(nodes) })
+	}
+	regions.Wait()
+	time.Sleep(20 * second)
+}
+
+func sick(r *run) {
+	for _, role := range []string{"origin", "relay"} {
+		end := r.served(map[string]string{"origin": "P30", "relay": "P27"}[role])
+		hold(60*second, r.sickness(r.random, pick(r.random, r.find(anySite, role))))
+		hold(20*second, end)
+	}
+}
+
+func oneDown(r *run) {
+	end := r.served("P26")
+	hold(60*second, pick(r.random, []func(...*node) func(){r.kill, r.powerOff, r.pause})(pick(r.random, r.find(anySite, "relay"))))
+	hold(20*second, end)
+	r.recover()
+	end = r.served("P29")
+	published := r.published("P29", 10*second)
+	hold(40*second, pick(r.random, []func(...*node) func(){r.kill, r.powerOff, r.pause})(pick(r.random, r.origins())))
+	hold(10*second, end, published)
+}
+
+// badPath leaves every region a good way to get its rows.
+func badPath(r *run) {
+	for range 3 {
+		n := pick(r.random, r.find(anySite, "origin", "relay"))
+		region := r.find(r.anyRegion(r.random), "relay")
+		choices := [][]*node{r.abroad(n.site), without(r.find(n.site), n), one(pick(r.random, without(r.origins(), n))), without(region, n)}
+		if n.role == "origin" {
+			choices = append(choices, one(pick(r.random, region)), r.siblings(region[0]))
+		} else {
+			choices = append(choices, r.origins(), without(r.siblings(n), n), r.hostsOf(n))
+		}
+		from, to := one(n), pick(r.random, slices.DeleteFunc(choices, func(nodes []*node) bool { return len(nodes) == 0 }))
+		if r.random.IntN(2) == 0 {
+			from, to = to, from
+		}
+		end := r.served(map[string]string{"origin": "P30", "relay": "P27"}[n.role])
+		var mend func()
+		switch r.random.IntN(5) {
+		case 0:
+			mend = r.cut(from, to)
+		case 1:
+			mend = r.cutOneWay(from, to)
+		case 2:
+			mend = r.loseLarge(from, to)
+		case 3:
+			mend = r.loseLargeOneWay(from, to)
+		case 4:
+			mend = r.lose(from, to, 15+r.random.IntN(30))
+		}
+		hold(45*second, mend, end)
+		r.recover()
+		time.Sleep(5 * second)
+	}
+}
+
+func siblingsCut(r *run) {
+	end := r.served("P27")
+	pair := shuffled(r.random, r.siblings(pick(r.random, r.find(anySite, "relay"))))
+	hold(70*second, r.anyCut(r.random, pair[:1], pair[1:]))
+	hold(20*second, end)
+	// Then again, with restarts on either side.
+	mend := r.anyCut(r.random, pair[:1], pair[1:])
+	r.chaos(30*second, 3, []mischief{func(r *run, random *rand.Rand) {
+		n := pick(random, append(r.hostsOf(pair[0]), pair...))
+		using(one(n), func() { hold(moments(random, 6), r.down(random, n)) })
+	}})
+	mend()
+}
+
+func storm(r *run) {
+	site := r.anyRegion(r.random)
+	r.backUp(r.find(site)...)
+	var others []int
+	for other := 1; other <= r.layout.regions; other++ {
+		if other != site {
+			others = append(others, other)
+		}
+	}
+	end := r.served("P10", others...)
+	hold(2*r.layout.bound+20*second, r.cut(r.find(site), r.abroad(site)))
+	r.awaitReady("P10", limit, r.find(site)...)
+	end()
+	// Folders that still have the deleted rows come back.
+	nodes := shuffled(r.random, r.find(site))[:2]
+	start := r.kill(nodes...)
+	for _, n := range nodes {
+		r.restore(n, n.backups[0])
+	}
+	start()
+}
+
+// firstLink follows docs/configuration.md: "Nodes may be restarted in any order".
+func firstLink(r *run) {
+	r.layout.mesh = true
+	for _, n := range shuffled(r.random, r.find(anySite, "origin", "relay")) {
+		end := r.down(r.random, n)
+		r.fault("new-file", n)
+		r.configure(n)
+		end()
+		time.Sleep(between(r.random, 0, 3))
+	}
+	// Rows must now go through the new link, past hosts that knew their region as direct.
+	site := r.anyRegion(r.random)
+	end := r.cut(r.origins(), pick(r.random, [][]*node{r.find(site), r.find(site, "relay")[:1]}))
+	r.chaos(25*second, 2, []mischief{restart("host", "relay"), badFolder("host", "relay")}, []mischief{tangle})
+	end()
+	r.chaos(25*second, 2, []mischief{restart("host", "relay"), badFolder("host", "relay")}, []mischief{tangle})
+}
+
+// lost says that the scenario has destroyed the origin's copies of what was published since some moment.
+func (r *run) lost(since moment) {
+	loss := Span{since, r.now()}
+	r.update(func(record *Record) { record.Losses = append(record.Losses, loss) })
+}
+
+// acceptLoss runs freshet override, and then restarts the trainers, as docs/origin.md says.
+func (r *run) acceptLoss() {
+	r.fault("override")
+	// Just after a node has started, the command says to try again in a few seconds.
+	r.await("freshet override succeeds", "P33", 20*second, func() string { return r.command(limit, "override", "--accept-data-loss") })
+	r.stopWriters()
+	end := r.now()
+	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
+	r.startWriters()
+}
+
+// restoreOrigin follows docs/recovery.md, "The origin is behind".
+func restoreOrigin(r *run) {
+	origins := r.origins()
+	for range 1 + r.random.IntN(2) {
+		since := r.now()
+		r.backUp(origins...)
+		time.Sleep(between(r.random, 2, 20))
+		mend := func() {}
+		if site := r.anyRegion(r.random); r.random.IntN(3) == 0 {
+			mend = r.cut(r.find(site), r.abroad(site))
+		}
+		start := r.kill(origins...)
+		r.lost(since)
+		r.backUp(origins...)
+		newer := map[*node]string{}
+		for _, n := range origins {
+			newer[n] = n.backups[len(n.backups)-1]
+			r.restore(n, n.backups[len(n.backups)-2])
+		}
+		since = r.now()
+		start()
+		r.awaitWarning("P34", 30*second, "origin_behind", true)
+		r.chaos(between(r.random, 1, 35), 4, []mischief{restart("host"), restart("relay"), cutSiblings})
+		if r.random.IntN(3) > 0 {
+			r.acceptLoss()
+			mend()
+			continue
+		}
+		// The newer folders turn up again. A region that was fed from the backup then needs an override in its turn.
+		start = r.kill(origins...)
+		r.lost(since)
+		for _, n := range origins {
+			r.restore(n, newer[n])
+		}
+		start()
+		mend()
+		time.Sleep(10 * second)
+		if slices.ContainsFunc(r.status().GetWarnings(), func(w *freshetv1.Warning) bool { return w.Code == "origin_behind" }) {
+			r.acceptLoss()
+		}
+	}
+	r.chaos(20*second, 4, []mischief{badFolder("host", "relay")})
+}
+
+// restoreAndWipe leaves a sibling that is ahead of the origin running throughout, so the loss can always be seen.
+func restoreAndWipe(r *run) {
+	r.rollBackOrigin()
+	for site := 1; site <= r.layout.regions; site++ {
+		r.wipe(pick(r.random, r.find(site, "relay")))
+		r.wipe(pick(r.random, r.find(site, "host")))
+	}
+	time.Sleep(40 * second)
+	r.acceptLoss()
+}
+
+// restoreUnseen waits until the origin has said that it is behind each region. Only then is the sibling away.
+func restoreUnseen(r *run) {
+	r.rollBackOrigin()
+	time.Sleep(3 * second)
+	relays := shuffled(r.random, r.siblings(pick(r.random, r.find(anySite, "relay"))))
+	end := pick(r.random, []func(...*node) func(){r.pause, r.kill})(relays[1:]...)
+	r.wipe(relays[0])
+	hold(35*second, end)
+	time.Sleep(5 * second)
+	r.acceptLoss()
+}
+
+// restoreHost follows docs/recovery.md, "If the relays have lost their rows too".
+func restoreHost(r *run) {
+	host := pick(r.random, r.find(anySite, "host"))
+	since := r.now()
+	r.backUp(r.origins()...)
+	time.Sleep(between(r.random, 3, 10))
+	relays := r.find(anySite, "relay")
+	start := r.kill(slices.Concat(r.origins(), relays)...)
+	r.lost(since)
+	for _, n := range r.origins() {
+		r.restore(n, n.backups[0])
+	}
+	for _, n := range relays {
+		r.empty(n)
+		if n.serves() { // They have nothing to go by, and are not what is tested here.
+			r.update(func(record *Record) { record.Hosts[n.host].Amnesiac = true })
+		}
+	}
+	start()
+	r.awaitReady("P24", limit, relays...)
+	r.kill(host)()
+	time.Sleep(10 * second)
+	// The other plain hosts are emptied, as that page says.
+	for _, n := range without(r.find(anySite, "host"), host) {
+		r.update(func(record *Record) { record.Hosts[n.host].Amnesiac = true })
+		end := r.kill(n)
+		r.empty(n)
+		end()
+	}
+}
+
+// wipe restarts a node on an empty folder, or on its first backup.
+func (r *run) wipe(n *node) {
+	defer r.kill(n)()
+	if r.random.IntN(2) == 0 {
+		r.empty(n)
+	} else {
+		r.restore(n, n.backups[0])
+	}
+}
+
+// rollBackOrigin backs up every node, and some seconds later restores the origin's.
+func (r *run) rollBackOrigin() {
+	since := r.now()
+	r.backUp(r.find(anySite)...)
+	time.Sleep(between(r.random, 3, 10))
+	start := r.kill(r.origins()...)
+	r.lost(since)
+	for _, n := range r.origins() {
+		r.restore(n, n.backups[0])
+	}
+	start()
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+}
+
+// override follows docs/origin.md, "Overriding".
+func override(r *run) {
+	r.backUp(r.find(anySite)...)
+	for range 1 + r.random.IntN(2) {
+		origins := shuffled(r.random, r.origins())
+		survivor, gone := origins[:1], origins[1:]
+		since := r.now() - 2*second // The survivor may be a little behind.
+		mend := r.cut(survivor, gone)
+		time.Sleep(between(r.random, 0, 8))
+		mendRegion := func() {}
+		if site := r.anyRegion(r.random); r.random.IntN(3) == 0 {
+			mendRegion = r.cut(r.find(site), r.abroad(site))
+		}
+		start := r.kill(gone...)
+		mend()
+		time.Sleep(between(r.random, 3, 10))
+		r.lost(since)
+		r.acceptLoss()
+		for _, n := range gone {
+			if r.random.IntN(2) == 0 {
+				r.empty(n)
+			}
+		}
+		if r.random.IntN(2) == 0 { // They come back unable to reach the survivor, and must not go on by themselves.
+			mend := r.cut(survivor, gone)
+			start()
+			hold(8*second, mend)
+		}
+		hold(between(r.random, 0, 4), start)
+		r.chaos(25*second, 3, []mischief{restart("host", "relay"), badFolder("host", "relay")})
+		mendRegion()
+		r.recover()
+		r.awaitWarning("P33", limit, "member_waiting", false)
+	}
+}
+
+// overrideStuck has the restarted node hold rows that the one which never stopped lacks.
+func overrideStuck(r *run) {
+	overrideBeside(r, func(mend func()) {
+		mend()
+		time.Sleep(between(r.random, 1, 8))
+	})
+}
+
+// overrideBeside leaves it to wait when to end the cut between the two nodes that are up. The override follows.
+func overrideBeside(r *run, wait func(mend func())) {
+	for range 2 {
+		nodes := shuffled(r.random, r.origins())
+		laggard, gone, restarted := nodes[0], nodes[1], nodes[2]
+		mend := r.cut(one(laggard), nodes[1:])
+		time.Sleep(between(r.random, 4, 8))
+		back := r.powerOff(gone)
+		r.powerOff(restarted)()
+		wait(mend)
+		r.acceptLoss()
+		r.awaitPublishes("P33", 30*second)
+		if r.random.IntN(2) == 0 {
+			r.empty(gone)
+		}
+		hold(between(r.random, 0, 8), back)
+		r.recover()
+		r.awaitWarning("P33", limit, "member_waiting", false)
+	}
+}
+
+// twoDisks goes past the documents' one disk at a time. Only what the third node may have lacked is excused.
+func twoDisks(r *run) {
+	for range 3 {
+		nodes := shuffled(r.random, r.origins())
+		r.backUp(nodes[1:]...)
+		time.Sleep(between(r.random, 5, 10))
+		since := r.now() - second
+		start := r.kill(nodes[r.random.IntN(2):]...)
+		r.lost(since)
+		for _, n := range nodes[1:] {
+			r.spoil(n, r.random)
+		}
+		mend := r.cut(nodes[:1], nodes[1:])
+		start()
+		hold(between(r.random, 0, 6), mend)
+		time.Sleep(10 * second)
+		if slices.ContainsFunc(r.status().GetWarnings(), func(w *freshetv1.Warning) bool { return w.Code == "no_leader" || w.Code == "origin_behind" }) {
+			r.acceptLoss()
+		}
+		r.recover()
+		r.awaitWarning("P28", limit, "member_waiting", false)
+	}
+}
+
+// replace follows docs/origin.md, "Replacing a node".
+func replace(r *run) {
+	for i := range 2 {
+		origins := shuffled(r.random, r.origins())
+		dead := origins[0]
+		start := r.down(r.random, dead)
+		successor := r.add("origin", 0, fmt.Sprintf("origin-%d", 4+i), shard{})
+		r.configure(r.find(anySite)...)
+		r.start(successor)
+		time.Sleep(between(r.random, 0, 5))
+		r.fault("replace", dead, successor)
+		if r.random.IntN(2) == 0 { // The successor fails half way.
+			delay, down := between(r.random, 0, 2), between(r.random, 0, 3)
+			go using(one(successor), func() { time.Sleep(delay); hold(down, r.powerOff(successor)) })
+		}
+		problem := r.command(limit, "replace", dead.name, "--with", successor.name)
+		r.await("freshet replace succeeds", "P32", 0, func() string { return problem })
+		if r.random.IntN(2) == 0 { // The dead node was not so dead.
+			start()
+			hold(10*second, func() { r.end(syscall.SIGKILL, dead) })
+		}
+		r.retire(dead)
+		r.configure(r.find(anySite)...)
+		time.Sleep(6 * second)
+		r.awaitReady("P32", limit, r.origins()...)
+		// The new member must now carry a quorum.
+		end := r.powerOff(origins[1])
+		r.awaitPublishes("P32", 20*second)
+		end()
+		r.awaitReady("P28", limit, r.origins()...)
+		r.restartSite(r.random, 0, r.powerOff)
+		r.recover()
+	}
+}
+
+// swapRelays follows docs/relays.md: it lists and starts some relays, takes others out, and stops those once that is safe.
+// If that never is, they are left running.
+func (r *run) swapRelays(added, removed []*node) (done bool) {
+	r.fault("change-relays", "add", added, "remove", removed)
+	for _, n := range removed {
+		n.busy.Lock() // It could not start again from a file that does not list it.
+		defer n.busy.Unlock()
+		n.listed.Store(false)
+	}
+	r.configure(r.find(anySite)...)
+	r.start(added...)
+	time.Sleep(5 * second)
+	if !r.awaitReady("P37", limit, added...) || !r.awaitWarning("P37", limit, "relays_changing", false) {
+		return false
+	}
+	r.end(syscall.SIGTERM, removed...)
+	r.retire(removed...)
+	return true
+}
+
+func (r *run) newRelay(site int, s shard) *node {
+	r.newRelays++
+	return r.add("relay", site, fmt.Sprintf("%s-%dn%d", sites[site], s.index, r.newRelays), s)
+}
+
+func changeRelays(r *run) {
+	defer r.served("P37")()
+	for _, old := range shuffled(r.random, r.siblings(pick(r.random, r.find(anySite, "relay")))) {
+		if !r.swapRelays(one(r.newRelay(old.site, old.shard)), one(old)) {
+			return
+		}
+	}
+	time.Sleep(30 * second)
+}
+
+func changeInChaos(r *run) {
+	old := shuffled(r.random, r.siblings(pick(r.random, r.find(anySite, "relay"))))
+	local := func(r *run, random *rand.Rand) {
+		n := pick(random, r.find(old[0].site))
+		using(one(n), func() {
+			end := r.down(random, n)
+			if random.IntN(2) == 0 {
+				r.spoil(n, random)
+			}
+			hold(moments(random, 6), end)
+		})
+	}
+	cutLocal := func(r *run, random *rand.Rand) {
+		nodes := shuffled(random, r.find(old[0].site, "relay"))
+		hold(between(random, 2, 12), r.anyCut(random, nodes[:1], pick(random, [][]*node{nodes[1:2], nodes[1:], r.origins()})))
+	}
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	faults.Go(func() { r.chaos(length*3/4, 5, []mischief{local}, []mischief{cutLocal, restart("origin")}) })
+	time.Sleep(5 * second)
+	if r.random.IntN(3) == 0 {
+		r.swapRelays([]*node{r.newRelay(old[0].site, old[0].shard), r.newRelay(old[0].site, old[0].shard)}, old)
+	} else {
+		for _, n := range old {
+			r.swapRelays(one(r.newRelay(n.site, n.shard)), one(n))
+		}
+	}
+}
+
+// replaceAll follows docs/relays.md, "Replace a relay". The old relays may be only cut off, with a host that they still feed.
+func replaceAll(r *run) {
+	old := r.siblings(pick(r.random, r.find(anySite, "relay")))
+	site, hosts := old[0].site, r.hostsOf(old[0])
+	r.backUp(hosts...)
+	added := []*node{r.newRelay(site, old[0].shard), r.newRelay(site, old[0].shard)}
+	mend := func() {}
+	switch r.random.IntN(3) {
+	case 0:
+		r.powerOff(old...)
+	case 1:
+		mend = r.cut(old, without(r.find(anySite), slices.Concat(old, hosts)...))
+	case 2: // In a mesh they are still fed.
+		mend = r.cut(old, slices.Concat(r.origins(), added))
+	}
+	r.fault("change-relays", "add", added, "remove", old)
+	for _, n := range old {
+		n.listed.Store(false)
+	}
+	r.configure(without(r.find(anySite), old...)...)
+	r.start(added...)
+	local := func(r *run, random *rand.Rand) {
+		n := pick(random, slices.Concat(hosts, added))
+		using(one(n), func() {
+			end := r.kill(n)
+			r.spoil(n, random)
+			end()
+		})
+	}
+	r.chaos(60*second, 5, []mischief{local})
+	mend()
+	r.chaos(15*second, 2, []mischief{local})
+	r.awaitReady("P37", limit, added...)
+	r.awaitWarning("P37", limit, "relays_changing", false)
+	r.end(syscall.SIGTERM, old...)
+	r.retire(old...)
+}
+
+// replaceAhead replaces, in each region, the only relay that has the rows which the hosts have served.
+func replaceAhead(r *run) {
+	for site := 1; site <= r.layout.regions; site++ {
+		pair := shuffled(r.random, r.siblings(pick(r.random, r.find(site, "relay"))))
+		ahead, behind, hosts := pair[0], pair[1:], r.hostsOf(pair[0])
+		r.backUp(hosts...)
+		mend := r.cut(behind, pick(r.random, [][]*node{one(ahead), without(r.find(anySite), behind...)}))
+		time.Sleep(between(r.random, 3, 10))
+		if r.random.IntN(2) == 0 {
+			r.powerOff(ahead)
+		} else { // It goes on, and does not know that it was replaced.
+			defer r.cut(one(ahead), without(r.find(anySite), append(hosts, ahead)...))()
+		}
+		ahead.listed.Store(false)
+		young := r.newRelay(site, ahead.shard)
+		r.fault("change-relays", "add", young, "remove", ahead)
+		r.configure(without(r.find(anySite), ahead)...)
+		r.start(young)
+		time.Sleep(moments(r.random, 3))
+		mend()
+		for range 4 {
+			for _, n := range hosts {
+				end := r.kill(n)
+				r.spoil(n, r.random)
+				end()
+			}
+			time.Sleep(between(r.random, 1, 8))
+		}
+		r.awaitReady("P37", limit, append(hosts, young)...)
+		r.awaitWarning("P37", limit, "relays_changing", false)
+		r.end(syscall.SIGTERM, ahead)
+		r.retire(ahead)
+	}
+}
+
+// callOff follows docs/relays.md: "To call the change off, put the files back."
+func callOff(r *run) {
+	old := pick(r.random, r.find(anySite, "relay"))
+	young := r.newRelay(old.site, old.shard)
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		r.chaos(length*3/4, 3, []mischief{badFolder("host"), restart("host")}, []mischief{cutSiblings, restart("origin")})
+	})
+	for i, until := 0, time.Now().Add(length*3/4); time.Now().Before(until); i++ {
+		old.listed.Store(i%2 == 1)
+		young.listed.Store(i%2 == 0)
+		r.fault("change-relays", "list", old, old.listed.Load(), young, young.listed.Load())
+		for _, n := range shuffled(r.random, r.find(anySite, "origin", "relay")) {
+			r.configure(n)
+			time.Sleep(between(r.random, 0, 0.5))
+		}
+		if young.listed.Load() {
+			r.start(young)
+		}
+		time.Sleep(moments(r.random, 15))
+	}
+	faults.Wait()
+	r.swapRelays(nil, slices.DeleteFunc([]*node{old, young}, func(n *node) bool { return n.listed.Load() }))
+}
+
+// reshard follows docs/relays.md, "Change the number of shards".
+func reshard(r *run) {
+	defer r.served("P37")()
+	site, count := r.anyRegion(r.random), 2+r.random.IntN(2)
+	oldRelays, oldHosts := r.find(site, "relay"), r.find(site, "host")
+	var relays, hosts []*node
+	for index := range count {
+		relays = append(relays, r.newRelay(site, shard{index, count}), r.newRelay(site, shard{index, count}))
+	}
+	if !r.swapRelays(relays, nil) {
+		return
+	}
+	for index := range count {
+		hosts = append(hosts, r.add("host", site, fmt.Sprintf("%s-%dof%d", sites[site], index, count), shard{index, count}))
+	}
+	r.start(hosts...)
+	r.awaitReady("P37", limit, hosts...)
+	r.end(syscall.SIGTERM, oldHosts...)
+	r.retire(oldHosts...)
+	r.swapRelays(nil, oldRelays)
+	time.Sleep(40 * second)
+}
