@@ -71,12 +71,27 @@ func (a *account) advance(now time.Duration) {
 		a.entry(a.step()).earned += earned
 		a.balance += earned
 		a.pace = min(a.pace+earned*(1+catchUp), a.rate*burst.Seconds())
+		if a.rate > 0 {
+			// Bytes count for one Window, however many they were. A larger debt would shut the link for longer.
+			a.pace = max(a.pace, -a.rate*Window.Seconds())
+		}
 		a.now = until
 		if until == boundary {
 			oldest := a.entry(a.step())
 			a.balance -= oldest.earned - oldest.spent
 			*oldest = entry{}
+			if a.step()%steps == 0 {
+				a.recount()
+			}
 		}
+	}
+}
+
+// recount adds the balance up afresh. Beside one huge charge, rounding swallows the small sums, which would then be missing for good.
+func (a *account) recount() {
+	a.balance = 0
+	for _, step := range a.history {
+		a.balance += step.earned - step.spent
 	}
 }
 

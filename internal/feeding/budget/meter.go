@@ -44,7 +44,7 @@ func (m *meter) read(now time.Duration, counters Counters) float64 {
 	before := m.last
 	m.last = counters
 	m.received.decay(now)
-	m.received.amount += float64(counters.Received - before.Received)
+	m.received.amount += float64(rise(before.Received, counters.Received))
 	if counters.OutOfOrder != before.OutOfOrder {
 		m.gapUntil = now + gapMemory
 	}
@@ -52,8 +52,11 @@ func (m *meter) read(now time.Duration, counters Counters) float64 {
 	if now < m.gapUntil {
 		header += sackOption
 	}
-	return float64(counters.Sent-before.Sent) + float64(counters.Segments-before.Segments)*float64(header)
+	return float64(rise(before.Sent, counters.Sent)) + float64(counters.Segments-before.Segments)*float64(header)
 }
+
+// rise is by how much a total has grown. One that has gone back was misread, now or before, and counts for nothing.
+func rise(before, after uint64) uint64 { return after - min(before, after) }
 
 func (m *meter) header() int {
 	if m.last.Header == 0 {

@@ -65,7 +65,7 @@ func (f *Flow) noteProgress(counters Counters) {
 	watch.observedAt = now
 	watch.Open += elapsed
 	if now-watch.heardAt <= quietLimit {
-		watch.Delivered += counters.Acked - before.Acked
+		watch.Delivered += rise(before.Acked, counters.Acked)
 	}
 	watch.Segments += counters.Data - before.Data
 	watch.Resent += counters.Resent - before.Resent

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"flag"
 	"math"
 	"net"
 	"os"
@@ -13,16 +14,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
-	"github.com/larkfeed/freshet/knownbug"
 )
+
+var heavy = flag.Bool("heavy", false, "also run the tests that take minutes")
 
 // The kernel's count of the segments that a connection has received has 32 bits, and so is zero again
 // after 4.3 billion of them. At 10 Gbit/s a link carries that many in 83 minutes. The node must go on sending.
 //
 // The count here is the kernel's own. To get there in a minute or so, segments are tiny, and their bytes are never copied.
 func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
+	if !*heavy {
+		t.Skip("it takes three minutes of CPU: run it with -heavy. TestNoReadingOfACounterStopsALink is its short twin")
 	}
 	tinySegments := func(_, _ string, raw syscall.RawConn) (err error) {
 		_ = raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 88) })

@@ -103,14 +103,20 @@ func (s *socket) attach(conn *net.TCPConn) error {
 	return conn.SetLinger(0)
 }
 
-// watch has the connection's counters charged to its budget from now on.
+// watch has the connection's counters charged to its budget from now on. They are all the kernel's
+// or all estimates, since each reading is charged by its difference from the last.
 func (s *socket) watch() {
 	tuneForDistance(s.conn)
+	last, kernelCounts := kernelCounters(s.conn)
+	if !kernelCounts {
+		s.permit.watch(s.counted.estimate)
+		return
+	}
 	s.permit.watch(func() budget.Counters {
 		if counters, ok := kernelCounters(s.conn); ok {
-			return counters
+			last = counters
 		}
-		return s.counted.estimate()
+		return last
 	})
 }
 

@@ -39,10 +39,11 @@ func tuneForDistance(conn *net.TCPConn) {
 }
 
 // kernelCounters reads TCP_INFO. Some sandboxes answer it without counting anything.
+// A count of segments has 32 bits and wraps, so by itself its zero does not show that.
 func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 	info := new(unix.TCPInfo)
 	ok := control(conn, func(fd int) error { return readTCPInfo(fd, info) })
-	if !ok || info.Segs_in == 0 {
+	if !ok || info.Segs_in == 0 && info.Bytes_received == 0 && info.Bytes_sent == 0 {
 		return budget.Counters{}, false
 	}
 	inFlight := int64(info.Bytes_sent-info.Bytes_retrans) - int64(info.Bytes_acked) - int64(info.Sacked)*int64(info.Snd_mss)
