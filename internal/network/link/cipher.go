@@ -26,8 +26,8 @@ type cipher struct {
 
 // underside is a socket as TLS sees it.
 type underside struct {
-	net.Conn               // for its addresses
-	reader   *bufio.Reader // or TLS would make a system call for each record
+	net.Conn // for its addresses
+	reader   io.Reader
 
 	mu sync.Mutex
 	// write is where records go. It is nil unless a write is expected: the reading
@@ -61,16 +61,26 @@ func (s *socket) secure(as func(net.Conn, *tls.Config) *tls.Conn, credentials *t
 	config.ServerName = trust.AnyNode // vouch checks the rest
 	// A post-quantum key share would double the handshake, which must fit a sender's floor.
 	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
-	below := &underside{Conn: s.conn, reader: bufio.NewReaderSize(s, batch), write: s.Write}
+	below := &underside{Conn: s.conn, reader: s, write: s.Write}
+	defer below.writeWith(nil)
 	s.cipher = &cipher{conn: as(below, config), below: below}
 	s.cipher.holder, err = trust.Handshake(s.ctx, s.cipher.conn)
 	return err
 }
 
-// endGreeting ends the time in which a write waits for turns of its own.
+// sayHello sends a hello, in turns of its own.
+func (s *socket) sayHello(own hello) error {
+	if s.cipher != nil {
+		s.cipher.below.writeWith(s.Write)
+		defer s.cipher.below.writeWith(nil)
+	}
+	return own.writeTo(s.stream())
+}
+
+// endGreeting gives a proven peer a buffer, without which TLS would make a system call for each record.
 func (c *cipher) endGreeting() {
 	if c != nil {
-		c.below.writeWith(nil)
+		c.below.reader = bufio.NewReaderSize(c.below.reader, batch)
 	}
 }
 
@@ -82,7 +92,7 @@ func (s *socket) vouch(claim replica.Identity) error {
 	return s.cipher.holder.Covers(trust.Role(claim.Role.String()), claim.Site, claim.Name)
 }
 
-// stream is where hellos are written, and all is read.
+// stream is where all is read, and where sayHello writes.
 func (s *socket) stream() io.ReadWriter {
 	if s.cipher == nil {
 		return s

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 const (
@@ -28,11 +29,20 @@ const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
 
+	// A caller has greetingTime and greetingBytes to prove who it is. The time allows
+	// for the four writes of a greeting, each of which may wait for a thin budget.
+	greetingTime  = 4 * silence
+	greetingBytes = 32 << 10
+
 	// complainEvery spaces out log lines about a fault that lasts.
 	complainEvery = 30 * time.Second
 )
 
-var errCrowdedOut = errors.New("too many other callers have yet to say who they are")
+var (
+	errCrowdedOut   = errors.New("too many other callers have yet to say who they are")
+	errSlowGreeting = fmt.Errorf("it has not said who it is within %v", greetingTime)
+	errLongGreeting = fmt.Errorf("it has not said who it is within %d bytes: if it is a node, shorten its chain of certificates", greetingBytes)
+)
 
 // newUnproven returns the pool for callers that have not finished their greeting. The oldest makes way for a new one.
 func newUnproven() *admission.Pool[*socket] {
@@ -160,7 +170,7 @@ func (x *Exchange) introduce(s *socket, address string, own hello) error {
 	if err := s.secure(tls.Client, x.Credentials); err != nil {
 		return err
 	}
-	return own.writeTo(s.stream())
+	return s.sayHello(own)
 }
 
 // answer greets a caller and serves the connection until it ends.
@@ -172,6 +182,9 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 	}
 	unproven := x.unproven.Add(s)
 	defer unproven.Release()
+	deadline := time.AfterFunc(greetingTime, func() { s.fail(errSlowGreeting) })
+	defer deadline.Stop()
+	s.mayRead = greetingBytes
 	caller, err := readHello(s)
 	if err != nil {
 		return
@@ -183,6 +196,8 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 	caller, err = x.greet(s, caller)
 	if err == nil {
 		unproven.Release()
+		deadline.Stop()
+		s.mayRead = 0
 		x.serve(s, caller.Node)
 	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
 		x.logRefusal(conn, caller.Node, err)
@@ -204,6 +219,10 @@ func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	if holder := s.cipher.holder; holder.Site != first.Node.Site {
 		return first, fmt.Errorf("it called as a node of %q, with a certificate for %s; give each node its own folder from `freshet certs`", first.Node.Site, holder)
 	}
+	if err := x.admitRole(s.cipher.holder); err != nil {
+		_ = s.sayHello(x.hello) // so that a node which was given the wrong address can say so
+		return first, err
+	}
 	caller, err = readHello(s.stream())
 	if err != nil {
 		return first, err
@@ -214,10 +233,21 @@ func (x *Exchange) greet(s *socket, first hello) (caller hello, err error) {
 	return caller, x.reply(s, caller)
 }
 
+// admitRole refuses a certificate with which no hello could be admitted, so that nothing more of its holder's is read.
+func (x *Exchange) admitRole(holder trust.Identity) error {
+	self := x.hello.Node
+	ownHost := holder.Role == trust.Host && holder.Site == self.Site
+	if holder.Role == trust.Relay || self.Role == replica.Relay && (holder.Role == trust.Origin || ownHost) {
+		return nil
+	}
+	return fmt.Errorf("the certificate for %s is not one for relays, nor for another node that has a feed with %s %q: check that node's addresses, and the folder given to its --tls",
+		holder, self.Role, self.Name)
+}
+
 // reply sends this node's hello even to a caller that may not stay, which can then say why.
 func (x *Exchange) reply(s *socket, caller hello) error {
 	own := x.newGreeting()
-	if err := cmp.Or(own.hello.writeTo(s.stream()), x.hello.admit(caller)); err != nil {
+	if err := cmp.Or(s.sayHello(own.hello), x.hello.admit(caller)); err != nil {
 		return err
 	}
 	return own.meet(s, caller)

@@ -40,6 +40,8 @@ type socket struct {
 	// core is held by the goroutine that writes, for as long as it need not wait.
 	core   background.Core
 	cipher *cipher // nil without TLS
+	// mayRead, unless zero, is how many bytes the socket reads in all. It holds a caller until that has said who it is.
+	mayRead uint64
 }
 
 // ownCounts is what the process itself can count of a connection.
@@ -144,6 +146,13 @@ func (s *socket) Read(p []byte) (int, error) {
 	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(silence)), context.Cause(s.ctx)); err != nil {
 		return 0, err
 	}
+	if s.mayRead > 0 {
+		left := s.mayRead - s.counted.read.Load()
+		if left == 0 {
+			return 0, errLongGreeting
+		}
+		p = p[:min(uint64(len(p)), left)]
+	}
 	n, err := s.read(p)
 	s.counted.read.Add(uint64(n))
 	s.counted.reads.Add(1)
@@ -203,6 +212,9 @@ func idle() int { return 0 }
 func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
 	if s.permit == nil {
 		return budget.Turn{Bytes: batch, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
+	}
+	if err := context.Cause(s.ctx); err != nil {
+		return budget.Turn{}, err
 	}
 	select {
 	case turn := <-s.permit.ask(weight()):

@@ -63,8 +63,15 @@ func (t *throttle) step(now time.Duration, _ *budget.Gate) {
 	t.deal(now)
 }
 
+// deal never blocks: it holds the lock that all traffic between sites needs. A turn that finds
+// the last one untaken belongs to a socket that has failed, and whose Close will give it back.
 func (t *throttle) deal(now time.Duration) {
-	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) { t.permits[flow].turns <- turn })
+	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) {
+		select {
+		case t.permits[flow].turns <- turn:
+		default:
+		}
+	})
 }
 
 func (t *throttle) open(site string) (*permit, error) {
