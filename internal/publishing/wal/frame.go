@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -34,6 +35,22 @@ type record struct {
 	bootstrap []byte
 	state     State
 	entries   []Entry
+}
+
+// sealRecord is all that a seal holds. An earlier release takes it for the state of a group that it does not have.
+var sealRecord = record{group: math.MaxInt32}
+
+var sealBytes = int64(len(sealFrame(0, 0)))
+
+func sealFrame(segment uint64, offset int64) []byte {
+	frame := sealRecord.appendTo(make([]byte, headerBytes))
+	directory := frame[headerBytes:]
+	header{directoryBytes: uint32(len(directory)), directoryChecksum: checksum(directory)}.put(frame, segment, offset)
+	return frame
+}
+
+func isSeal(records []record) bool {
+	return len(records) == 1 && records[0].group == sealRecord.group && records[0].action == keepBootstrap
 }
 
 // header gives the sizes of the two parts that follow it.

@@ -9,6 +9,9 @@
 //
 // A frame is written only after the one before it was fsynced. So a bad frame
 // with nothing good after it may be a torn write, and any other is damage.
+//
+// Once the next segment is durable, and before it takes a write, a segment is ended with a frame called its
+// seal. So a log whose last segment is sealed has lost a file, and cannot pass for a shorter one.
 package wal
 
 import (
@@ -58,6 +61,8 @@ type Log struct {
 	directory []byte
 	segment   uint64
 	size      int64
+	// sealed is the last segment that Open found to have a seal.
+	sealed uint64
 	// err is final: after a failed write or fsync nobody knows what the disk holds.
 	err error
 
@@ -134,6 +139,7 @@ func (l *Log) Rotate() (uint64, error) {
 	if l.err != nil {
 		return 0, l.err
 	}
+	previousSize := l.size
 	l.segment, l.size = l.segment+1, 0
 	file, err := l.folder.Create(segmentName(l.segment))
 	if err != nil {
@@ -150,7 +156,22 @@ func (l *Log) Rotate() (uint64, error) {
 	if err := l.writeFrame(records, nil); err != nil {
 		return 0, err
 	}
-	return l.segment, l.fail(l.folder.SyncFolder())
+	if err := l.fail(l.folder.SyncFolder()); err != nil {
+		return 0, err
+	}
+	return l.segment, l.fail(l.seal(l.segment-1, previousSize))
+}
+
+// seal writes a segment's seal at its end. The first segment has none before it.
+func (l *Log) seal(segment uint64, end int64) error {
+	file := l.file(segment)
+	if file == nil {
+		return nil
+	}
+	if _, err := file.WriteAt(sealFrame(segment, end), end); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // Read returns an entry's data, or disk.ErrDamaged.

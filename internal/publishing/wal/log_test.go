@@ -195,3 +195,18 @@ func FuzzOpen(f *testing.F) {
 		open(t, folder)
 	})
 }
+
+func TestALogThatHasLostItsNewestSegmentsIsDamaged(t *testing.T) {
+	for name, lose := range map[string]func(disk.FS){
+		"the last":     func(folder disk.FS) { _ = folder.Remove(segmentName(3)) },
+		"the last two": func(folder disk.FS) { _, _ = folder.Remove(segmentName(3)), folder.Remove(segmentName(2)) },
+		"its contents": func(folder disk.FS) { _, _ = folder.Create(segmentName(3)) },
+	} {
+		folder := disk.NewMemory()
+		fill(folder)
+		lose(folder)
+		if _, contents := open(t, folder); !errors.Is(contents.Damage, disk.ErrDamaged) {
+			t.Errorf("a log that lost %s passed for a shorter one", name)
+		}
+	}
+}

@@ -83,9 +83,13 @@ func (l *Log) recover() (Contents, error) {
 	contents := Contents{Groups: map[int]*Group{}, SetAside: len(damaged) > 0}
 	for i, segment := range segments {
 		if i > 0 && segment != segments[i-1]+1 {
-			err = fmt.Errorf("the log is %w: %s is missing", disk.ErrDamaged, segmentName(segment-1))
+			err = missing(segment - 1)
 		} else {
 			err = l.replay(segment, contents.Groups)
+		}
+		if err == nil && i == len(segments)-1 && l.sealed == l.segment && l.sealed != 0 {
+			err = missing(l.sealed + 1)
+			l.segment = max(l.segment, segment)
 		}
 		if errors.Is(err, disk.ErrDamaged) {
 			clear(l.latest)
@@ -95,6 +99,10 @@ func (l *Log) recover() (Contents, error) {
 		}
 	}
 	return contents, nil
+}
+
+func missing(segment uint64) error {
+	return fmt.Errorf("the log is %w: %s is missing or empty", disk.ErrDamaged, segmentName(segment))
 }
 
 // setAside keeps the damaged log for people to study, in place of any earlier one.
@@ -134,6 +142,13 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 				break
 			}
 		}
+		if errors.Is(err, errBadFrame) && segment < l.segment && offset > 0 && r.size-offset <= sealBytes {
+			break // a torn seal
+		}
+		if err == nil && isSeal(records) {
+			l.sealed = segment
+			return nil
+		}
 		if err == nil {
 			err = l.merge(records, groups)
 		}
@@ -143,6 +158,9 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 			return err
 		}
 		previous, offset = offset, end
+	}
+	if offset > 0 {
+		l.size = offset // where its seal goes
 	}
 	if segment < l.segment {
 		return nil
