@@ -194,6 +194,7 @@ func TestOneNodeGoesOnAloneOnlyWhenOverridden(t *testing.T) {
 	c.awaitWhole()
 	c.checkOrigin(trainer)
 	c.learnRestampedVersions(trainer)
+	trainer.publisher = c.publisher("trainer") // the override has fenced the old one
 	c.train(trainer)
 	c.awaitEqual(trainer)
 }

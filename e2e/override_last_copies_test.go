@@ -153,9 +153,6 @@ func TestAnOverrideBehindACutKeepsWhatTheMajorityAcknowledges(t *testing.T) {
 }
 
 func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	replaced := c.publisher("trainer")
 	c.leaveBehind(newTrainer(replaced), func() {

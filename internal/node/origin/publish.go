@@ -13,6 +13,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -119,6 +120,10 @@ func (o *origin) checkEpoch(ctx context.Context, epoch uint64) error {
 	}
 	if epoch > newest {
 		return invalid(fmt.Errorf("stamp.epoch: %d was never issued: use OpenWriter, or a version that group 0 has returned", epoch))
+	}
+	// The log may have lost this writer's opening, and also that of its successor.
+	if row.Version(epoch).Era() < row.Version(newest).Era() {
+		return fmt.Errorf("stamp.epoch: %w, or may have been: %d is from before an override: restart this trainer", ledger.ErrFenced, epoch)
 	}
 	return nil
 }

@@ -67,6 +67,7 @@ func (h *history) leased(p *process, until time.Duration) {
 func (h *history) first(entry []byte, version uint64, err error) {
 	if entry[0] == ledger.OverrideEntry(time.Time{}, 0, 0)[0] {
 		h.counts["overrides recorded"]++
+		h.restartTrainers()
 		for key, r := range h.rows {
 			if !r.Deleted() {
 				h.rows[key] = row.Row{Key: key, Version: row.Version(version), Value: r.Value}

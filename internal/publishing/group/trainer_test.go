@@ -38,6 +38,19 @@ func (h *history) hire(name string) *trainer {
 	return t
 }
 
+// restartTrainers is what an operator does after an override, which fences them all.
+func (h *history) restartTrainers() {
+	var names []string
+	for _, t := range h.trainers {
+		if !slices.Contains(names, t.stamp.Writer) {
+			names = append(names, t.stamp.Writer)
+		}
+	}
+	for _, name := range names {
+		h.after(0, func() { h.hire(name) })
+	}
+}
+
 func (t *trainer) work() {
 	opening := len(t.unacknowledged) > 0 && t.unacknowledged[0].Sequence == 0
 	if !t.calm && !opening && len(t.unacknowledged) < 4 {

@@ -5,9 +5,13 @@ import (
 	"time"
 )
 
-// kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, and an era.
-// In older logs it has only the first.
+// kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, an era, and flags.
+// In older logs it has only the first, or the first three.
 const kindOverride = 20
+
+// fencesWriters is a flag of every new override. An older entry must be replayed as it was
+// first applied, or the publishes that followed it would be refused this time.
+const fencesWriters = 1
 
 // maxLostEras is how many eras one override can skip. The era to get above is a relay's
 // word, and a version has room for only 1,844. A region that is further ahead needs another override.
@@ -15,23 +19,27 @@ const maxLostEras = 8
 
 // OverrideEntry returns the entry that follows an override. It begins a new term and a new era of versions,
 // and stamps every row again, so that regions which hold what was lost go forward to what is left.
+// It also fences every writer, since the lost entries may have replaced any of them.
 // The id must be random. lostEra is the highest that a region is known to have reached by a lost log, or zero.
 func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 	entry := []byte{kindOverride}
-	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra} {
+	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters} {
 		entry = binary.LittleEndian.AppendUint64(entry, word)
 	}
 	return entry
 }
 
 func (l *Ledger) override(body []byte) (uint64, error) {
-	if len(body) != 8 && len(body) != 24 {
+	if len(body) != 8 && len(body) != 24 && len(body) != 32 {
 		return 0, errMalformed
 	}
 	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
-	if len(body) == 24 {
+	if len(body) >= 24 {
 		l.nextTerm = binary.LittleEndian.Uint64(body[8:])
 		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
+	}
+	if len(body) == 32 && binary.LittleEndian.Uint64(body[24:])&fencesWriters != 0 {
+		l.writers.fenceAll()
 	}
 	version := l.version.NextEra(wall)
 	for version.Era() <= era {

@@ -38,6 +38,8 @@ type writer struct {
 	Active row.Version
 	// Recent holds its last publishes in this epoch, by rising sequence.
 	Recent []receipt
+	// Overridden says that an override has ended this epoch.
+	Overridden bool `json:",omitempty"`
 
 	// place is where it stands in its queue.
 	place *list.Element
@@ -94,7 +96,7 @@ func (ws *writers) forget(w *writer) {
 
 func (ws *writers) open(p publish, version row.Version) error {
 	w := ws.byName[string(p.writer)]
-	if w != nil && w.Epoch > p.Epoch {
+	if w != nil && w.fences(p) {
 		return w.fenced(p)
 	}
 	if w == nil || w.Epoch < p.Epoch {
@@ -109,7 +111,7 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 	if w == nil || w.Epoch < p.Epoch {
 		return 0, fmt.Errorf("stamp: %w, or was never opened: %q has no epoch %d: call OpenWriter", ErrFenced, p.writer, p.Epoch)
 	}
-	if w.Epoch > p.Epoch {
+	if w.fences(p) {
 		return 0, w.fenced(p)
 	}
 	var last uint64
@@ -132,7 +134,22 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 	return version, nil
 }
 
+// fenceAll ends every writer's epoch. Each must be opened in a later one.
+func (ws *writers) fenceAll() {
+	for _, w := range ws.byName {
+		w.Overridden = true
+	}
+}
+
+// fences reports whether p comes from an epoch that has ended.
+func (w *writer) fences(p publish) bool {
+	return w.Epoch > p.Epoch || w.Epoch == p.Epoch && w.Overridden
+}
+
 func (w *writer) fenced(p publish) error {
+	if w.Epoch == p.Epoch {
+		return fmt.Errorf("stamp.epoch: %w, or may have been: an override has ended epoch %d of %q: restart this trainer", ErrFenced, p.Epoch, w.Name)
+	}
 	return fmt.Errorf("stamp.epoch: %w: %q is in epoch %d, not %d: stop this trainer", ErrFenced, w.Name, w.Epoch, p.Epoch)
 }
 
