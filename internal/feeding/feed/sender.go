@@ -31,6 +31,8 @@ type Sender struct {
 	promised row.Version
 	// horizon is this copy's, when the session began.
 	horizon row.Version
+	// lostTombstone says that one which the receiver lacked has been dropped since then.
+	lostTombstone bool
 	// tables is how many this copy had when the session began, and uncompared says that the receiver had others.
 	tables     int
 	uncompared bool
@@ -128,8 +130,11 @@ func (s *Sender) Comparing() bool { return s.state < Streaming }
 
 // BelowHorizon reports whether tombstones that the receiver needs were lost since
 // the session began. Only a new session can make up for them.
+//
+// That the horizon has not risen proves nothing. A sweep takes one range of keys at a time, and the first
+// raises the horizon for them all. A session that opens part way still counts on the tombstones of the rest.
 func (s *Sender) BelowHorizon() bool {
-	return max(s.horizon, s.promised) < s.feed.partition.Rows.Horizon
+	return s.lostTombstone || max(s.horizon, s.promised) < s.feed.partition.Rows.Horizon
 }
 
 // MissedATable reports whether this copy has gained a table that the receiver may have had first, from another sender.
