@@ -1,5 +1,7 @@
 # A restarted relay need not wait for its frontier
 
+**Since removed:** see [bug 8](bug-08-fast-restore.md). This entry is kept for what it tried.
+
 ## The problem
 
 A relay could be restored in one way only: its frontier had to pass its start. On a full link that takes a whole target, or about 3 minutes

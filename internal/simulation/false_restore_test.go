@@ -11,10 +11,9 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// In each story here a restarted node takes itself for restored too soon, and goes backward.
+// In each story here a restarted node could take itself for restored too soon, and go backward.
 // Each has a control, which differs in one fault.
 
 // newLevelWorldOf returns a cluster of some regions, on fast networks, that holds a full model and is level.
@@ -101,6 +100,7 @@ func (w *world) loseWhatANeighbourSent() {
 	w.publish(w.rows)
 	w.run(time.Second)
 	w.serveAll(host)
+	w.expectReady(host) // so the west has fed it
 
 	w.stop(importing)
 	w.stop(w.named("east-host-1"))
@@ -115,9 +115,6 @@ func (w *world) loseWhatANeighbourSent() {
 
 // The relays have been given the region's first link to another, and the origin nodes have not yet.
 func TestARelayOfAnEarlierReleaseCannotMakeAHostGoBackward(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, earlier := range map[string]bool{"control": false, "earlier release": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,9 +122,10 @@ func TestARelayOfAnEarlierReleaseCannotMakeAHostGoBackward(t *testing.T) {
 			w.stopWithAllSaved(w.relay("east", 0)) // it is being upgraded
 			w.restartRelaysWithLinks(func(n *node) {
 				if earlier {
-					// An earlier release decodes the catalog without the field that it does not know.
-					known := *w.membership.decided
-					known.Direct = nil
+					// An earlier release decodes the catalog without the fields that it does not know.
+					decided := w.membership.decided
+					known := *decided
+					known.Settings = catalog.Settings{Bound: decided.Bound, Relays: decided.Relays}
 					n.replica.Learn(&known)
 				}
 			})
@@ -140,9 +138,6 @@ func TestARelayOfAnEarlierReleaseCannotMakeAHostGoBackward(t *testing.T) {
 // The link is added in the documented way. Then the origin nodes, with their files, are put back to a backup from just before.
 // Nothing was published in between, so no region is ahead of the origin, and nobody is asked to override.
 func TestAnOriginFromBeforeTheFirstLinkCannotMakeAHostGoBackward(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, restored := range map[string]bool{"control": false, "from a backup": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -158,17 +153,13 @@ func TestAnOriginFromBeforeTheFirstLinkCannotMakeAHostGoBackward(t *testing.T) {
 				w.leader, w.mesh = nil, true
 			}
 			m := w.membership
-			log, decided, logged, direct := slices.Clone(w.log), m.decided, m.logged, m.file.Direct
+			log, decided, logged := slices.Clone(w.log), m.decided, m.logged
 
-			m.file.Direct = map[string]catalog.Directness{}
 			restartOrigin(true)
 			w.restartRelaysWithLinks(func(*node) {})
 			w.run(target)
-			if !w.relay("east", 1).replica.Catalog().IsMeshed("east") {
-				t.Fatal("the link has not been recorded")
-			}
 			if restored {
-				w.log, m.decided, m.logged, m.file.Direct = log, decided, logged, direct
+				w.log, m.decided, m.logged = log, decided, logged
 			}
 			restartOrigin(!restored)
 			w.run(2 * target)
@@ -181,11 +172,8 @@ func TestAnOriginFromBeforeTheFirstLinkCannotMakeAHostGoBackward(t *testing.T) {
 }
 
 // A host that has begun to check its rows against an override holds its frontier back, until it can pass the override.
-// It still takes a relay's word that it has caught up, though its frontier has not moved up to that relay's.
+// It must not take a relay's word that it has caught up while its frontier has not moved up to that relay's.
 func TestAHostWhoseFrontierIsHeldBackIsNotRestoredByItsRelays(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, overridden := range map[string]bool{"control": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

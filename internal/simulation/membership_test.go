@@ -38,17 +38,11 @@ type relayReport struct {
 	first, last time.Duration
 }
 
-// catalogWithoutRelays has the world's tables, its bound and its direct regions.
+// catalogWithoutRelays has the world's tables and its bound.
 func (w *world) catalogWithoutRelays() *catalog.Catalog {
 	c := &catalog.Catalog{Tables: map[string]row.Table{}, Settings: catalog.Settings{Bound: bound, Relays: map[string]placement.List{}}}
 	for _, name := range []string{"items", "users", "layers"} {
 		c.Tables[name] = w.rows[slices.IndexFunc(w.rows, func(h *history) bool { return h.table.Named(name) })].table
-	}
-	if !w.mesh {
-		c.Direct = map[string]catalog.Directness{}
-		for _, region := range w.regions {
-			c.Direct[region] = catalog.Directness{}
-		}
 	}
 	return c
 }

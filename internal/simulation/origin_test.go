@@ -118,10 +118,7 @@ func (w *world) applyLog(n *node, end int) {
 			continue
 		}
 		if e.election {
-			for _, p := range partition.All(partitions) {
-				n.exporter.Copy(p).BeginTerm()
-			}
-			continue
+			continue // package group keeps Raft's empty entries from the copies
 		}
 		if e.note != nil {
 			n.exporter.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)

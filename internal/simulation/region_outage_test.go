@@ -44,11 +44,8 @@ func TestSiblingsThatAreCutOnlyFromEachOtherLeaveOneOfThemReady(t *testing.T) {
 }
 
 // Raft turns a change of members that it is not ready for into an empty entry, in the middle of a term (group/seats.go).
-// Package group takes every empty entry for the beginning of a term (group/apply.go).
+// A session that has just opened must be fed all the same.
 func TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, empty := range map[string]bool{"control": false, "empty entry": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -40,10 +40,8 @@ type world struct {
 	faultChance float64
 	// caches says that relays and hosts use their disks as real ones do; see cache_test.go.
 	caches bool
-	// logsElections says that each term begins with an entry, as in Raft. withoutLeases names an origin
-	// node whose file gives every region links to others. Both are for complete_test.go.
+	// logsElections says that each term begins with an entry, as in Raft.
 	logsElections bool
-	withoutLeases string
 
 	network
 	origin

@@ -22,8 +22,6 @@ type Copy struct {
 	termEnded bool
 	// regions adds to each of the feeds to other sites; see regions.go.
 	regions regionStates
-	// leases is by site; see lease.go.
-	leases map[string]lease
 	// trackedSince is when the contents were made or loaded.
 	trackedSince time.Duration
 	nextNote     time.Duration
@@ -36,7 +34,7 @@ type Copy struct {
 }
 
 func newCopy(now time.Duration, node *Node, base *replica.Copy) *Copy {
-	c := &Copy{Copy: base, node: node, trackedSince: now, leases: map[string]lease{}}
+	c := &Copy{Copy: base, node: node, trackedSince: now}
 	c.regions = addRegions(&c.Contents, node.options.Regions)
 	return c
 }
@@ -95,7 +93,6 @@ func (c *Copy) CommitOverride(version row.Version) {
 	}
 	c.EndOutbound()
 	c.Partition.Restamp(version)
-	clear(c.leases)
 }
 
 // CommitDrop is Commit for a version that deletes all of a table's rows.
@@ -128,8 +125,7 @@ func (c *Copy) Confirm(version row.Version, asOf time.Duration) {
 }
 
 // SetLeading says whether this copy should feed the regions. It may be told late that it no longer leads: a deposed
-// leader has only published rows, and nothing confirms it. But it must be told before it is given a version
-// or a confirmation from a later leader, and it must have all earlier leaders' versions when it begins; see feed/complete.go.
+// leader has only published rows, and nothing confirms it.
 func (c *Copy) SetLeading(leading bool) {
 	c.Lock()
 	defer c.Unlock()

@@ -57,7 +57,6 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 		return err
 	}
 	c.regions = states
-	clear(c.leases)
 	c.trackedSince = now
 	return nil
 }

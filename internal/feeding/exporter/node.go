@@ -28,10 +28,6 @@ type Options struct {
 	Lenders map[string]string
 	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
 	MeshRegions []string
-	// DirectRegions lists the regions that no other region can feed. Their sessions wait for a note to be
-	// committed (lease.go), so the driver must put what TakeNote returns in the log.
-	// This list only says where to offer a proof. Relays go by the catalog in accepting it.
-	DirectRegions []string
 }
 
 // Node is an origin node's copies and peers.

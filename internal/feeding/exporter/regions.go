@@ -56,12 +56,9 @@ func (c *Copy) TakeNote() []byte {
 	defer c.Unlock()
 	note := &wire.Note{Author: c.Options.Self.Incarnation}
 	for _, region := range c.Regions {
-		rows, lease := region.Feed.TakeDeliveries(), c.leases[region.Site]
-		// A note may be lost, so one that a session is waiting for is repeated.
-		if rows != nil || c.regions.of(region).noteDue || c.leading && lease.waiting != nil {
+		if rows := region.Feed.TakeDeliveries(); rows != nil || c.regions.of(region).noteDue {
 			note.Deliveries = append(note.Deliveries, &wire.Delivery{
 				Region: region.Site, Frontier: uint64(region.Feed.Frontier()), Rows: rows,
-				Lease: lease.id, AwaitedBy: lease.serial,
 			})
 		}
 		c.regions.of(region).noteDue = false
@@ -74,7 +71,7 @@ func (c *Copy) TakeNote() []byte {
 }
 
 // ApplyNote brings a follower's feeds in step with its leader's.
-// Its deliveries are only a hint, but no committed note may be skipped, since each names a lease.
+// A note is only a hint: each session's comparison corrects it.
 func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 	var note wire.Note
 	if proto.Unmarshal(encoded, &note) != nil {
@@ -87,7 +84,6 @@ func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 		if c.Closed() || !slices.Contains(c.node.options.Regions, delivery.Region) {
 			continue
 		}
-		c.applyLease(delivery, own)
 		if !own && !c.leading {
 			region := c.RegionFor(delivery.Region, row.Version(delivery.Frontier))
 			region.Feed.ApplyDeliveries(now, delivery.Rows)
@@ -142,10 +138,6 @@ func (c *Copy) dropDetouredRegions(now time.Duration, peers []*replica.Peer) {
 	// A region that is back from a cut is given time to return to us, and to the bases and deadlines kept for it.
 	for _, region := range slices.Clone(c.Regions) {
 		detours := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == region.Site && peer.Offered().Detours(c.ID) })
-		if detours {
-			// Whatever our file says, this region has another sender.
-			region.Feed.FenceOff()
-		}
 		if c.regions.of(region).detoured.Follow(now, detours && region.LastFed < latest, replica.Reconnection) {
 			c.RemoveRegion(region)
 			delete(c.regions, region)

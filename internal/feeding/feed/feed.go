@@ -46,9 +46,6 @@ type Feed struct {
 	// deliveries is what the next note will say; see TakeDeliveries.
 	deliveries []byte
 	noted      bool
-	// fence is a version that covers whatever the region may have been sent beyond this belief; see complete.go.
-	fence              row.Version
-	provesCompleteness bool
 }
 
 // rowName names a row that may have no slot yet.
@@ -183,7 +180,6 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 		return
 	}
 	if !f.admits(ref, floor) {
-		f.FenceOff()
 		f.spill.add(ref, floor, f.spilledBytes(ref))
 		return
 	}

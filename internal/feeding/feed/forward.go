@@ -44,9 +44,9 @@ type cursor struct {
 	beganAt time.Duration
 	// unacknowledged is the first block that the receiver may lack, and next the first that it has not been sent.
 	unacknowledged, next uint64
-	// drainedAt, restoredAt and completeAt are the blocks before which all must be
+	// drainedAt and restoredAt are the blocks before which all must be
 	// acknowledged for the receiver to be told so, or zero if that is not yet known.
-	drainedAt, restoredAt, completeAt uint64
+	drainedAt, restoredAt uint64
 }
 
 // A session that stops forwarding waits before it tries again. The wait doubles after a run that was shorter than the

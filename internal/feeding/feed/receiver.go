@@ -22,8 +22,6 @@ type Receiver struct {
 	// Restored says that the session has caught up at a moment when its sender was restored: when
 	// that held all that it may ever have fed to anyone, in this life or an earlier one.
 	Restored bool
-	// Lease is the one that an origin node has given in this session, or zero; see complete.go.
-	Lease uint64
 	// SenderTables is what the sender holds, if it awaits checks.
 	SenderTables []*wire.TableSize
 
@@ -44,10 +42,7 @@ type Receiver struct {
 	told    rowset.Cursor
 	// audited says that the last comparison was an audit.
 	audited bool
-	// complete and completeAsOf are what the last Progress said; see complete.go.
-	complete     bool
-	completeAsOf time.Duration
-	finder       finder
+	finder  finder
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -233,7 +228,8 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 		rows.Advance(to)
 		rows.Restamped = max(rows.Restamped, r.restamped)
 	}
-	r.followCompleteness(context, progress)
+	// "Not found" is answered with the frontier. While that is held back, the copy has the sender's rows but not all of its answers.
+	r.Restored = progress.Restored && r.partition.Rows.Frontier >= to
 	version := from
 	for i, age := range progress.MarkAgesMs {
 		version += row.Version(progress.MarkVersions[i])

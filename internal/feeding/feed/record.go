@@ -52,7 +52,6 @@ func (f *Feed) record(c *change) {
 			return
 		}
 		if !f.admits(c.ref, f.partition.Rows.Frontier) {
-			f.FenceOff()
 			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
 			return
 		}

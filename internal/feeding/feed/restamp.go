@@ -28,9 +28,6 @@ func (p *Partition) Restamp(version row.Version) {
 	}
 	p.Rows.Advance(version)
 	p.Rows.Horizon, p.Rows.Restamped = version, version
-	for _, feed := range p.feeds {
-		feed.FenceOff()
-	}
 	// A mark made since the loss says that nothing newer than what is left had been published, which is false.
 	p.Timeline.Clear()
 }

@@ -41,9 +41,7 @@ type Sender struct {
 	// sent counts the messages that carry rows, apart from forwarded blocks.
 	sent uint64
 	// restored says that the receiver has caught up at a moment when this copy was restored; see Progress.
-	restored   bool
-	completion completion
-	lease      sessionLease
+	restored bool
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
@@ -75,9 +73,6 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
 	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.unknownKeysUpTo = theirs, max(f.unknownKeysUpTo, theirs)
-	if f.standby {
-		f.FenceOff()
-	}
 	f.catchUp(theirs)
 	f.requeue(now)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
@@ -94,7 +89,6 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	}
 	f.sender.grantFill(request)
 	if hasher := f.awaitChecks(request, start); hasher != nil {
-		f.FenceOff()
 		f.sender.becomeChecking(hasher)
 	} else {
 		f.sender.becomeComparing()
@@ -115,7 +109,6 @@ func (s *Sender) Feed() *Feed { return s.feed }
 
 // Close ends the session. The feed goes on recording.
 func (s *Sender) Close() {
-	s.feed.fence = max(s.feed.fence, s.promised)
 	if s.forwarding == forwarding {
 		s.forwarding = catchingUp
 		s.feed.partition.log.removeReader(s)
@@ -204,9 +197,6 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 // If it appends nothing, there is nothing to send for now.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	s.chooseForwarding(now)
-	if s.goneAwaitsLease() {
-		return out
-	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
@@ -237,9 +227,9 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	return out
 }
 
-// holdsBack reports whether rows must wait for the opening comparison, or for a lease.
+// holdsBack reports whether rows must wait for the opening comparison.
 func (s *Sender) holdsBack() bool {
-	return s.Comparing() && !s.feed.eager || s.opening.filling() || s.lease.pending
+	return s.Comparing() && !s.feed.eager || s.opening.filling()
 }
 
 // Progress returns the message that moves the receiver's frontier and dates
@@ -247,10 +237,9 @@ func (s *Sender) holdsBack() bool {
 // of the receiver's last ping. restored says that this copy holds all that it
 // may have fed before its last start.
 func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progress {
-	if s.Comparing() || len(s.outbox) > 0 || s.lease.pending {
+	if s.Comparing() || len(s.outbox) > 0 {
 		return nil
 	}
-	s.lowerFenceForLeaseholder()
 	if caughtUp, restored := s.hasCaughtUp(restored); caughtUp {
 		s.becomeCaughtUp(restored)
 	}
@@ -270,7 +259,6 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 			break // later marks would prove no more to this ping
 		}
 	}
-	s.addCompleteness(progress)
 	return progress
 }
 

@@ -102,5 +102,4 @@ func (r *Receiver) followProgress(progress *wire.Progress) {
 	} else {
 		r.state = max(r.state, Streaming)
 	}
-	r.Restored = progress.Restored
 }

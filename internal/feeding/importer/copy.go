@@ -19,8 +19,6 @@ type relayCopy struct {
 	node *Node
 	// awaited is the time that some host needs the frontier to pass, or zero.
 	awaited time.Duration
-	// lease is the last that the origin gave this copy, or zero; see exporter/lease.go.
-	lease uint64
 
 	sources
 	refilling
@@ -50,6 +48,9 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.hurryToServe(now)
 }
 
+// HandleProgress may restore the copy. A relay has only one way to that: its frontier must pass its start.
+func (c *relayCopy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
+
 // hurry asks the site that we import from for all that a waiting host needs.
 //
 // A host asks for that once it has caught up with its relays. But while none of those is restored, as after a
@@ -60,7 +61,7 @@ func (c *relayCopy) hurry(now time.Duration) {
 		return
 	}
 	fellowRestored := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Peer.Local() && in.Receiver.Restored })
-	if c.waitsForFrontier(now) && !fellowRestored {
+	if !c.Restored() && !fellowRestored {
 		c.awaited = max(c.awaited, c.Started())
 	}
 	in.Hurry(now, c.awaited)
@@ -69,7 +70,7 @@ func (c *relayCopy) hurry(now time.Duration) {
 // hurryToServe is for a relay that serves, and has not been restored. It must wait for its frontier to pass
 // its start, which on a full link takes a whole target. So it asks whichever relay imports, itself included, to hurry.
 func (c *relayCopy) hurryToServe(now time.Duration) {
-	if !c.node.options.Serves || !c.waitsForFrontier(now) {
+	if !c.node.options.Serves || c.Restored() {
 		return
 	}
 	c.awaited = max(c.awaited, c.Started())
@@ -84,9 +85,6 @@ func (c *relayCopy) hurryToServe(now time.Duration) {
 func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	c.Subscribe(now, peer, func(in *replica.Inbound, request *wire.Subscribe) {
 		request.Preferred = c.action.Displace
-		if peer.Remote.Role == replica.Origin {
-			request.Lease = c.lease
-		}
 		if !peer.Local() && c.wantsRefill() {
 			in.Refill = &refill{copy: c, in: in}
 			request.CheckSecret = c.node.options.Secret[:]
@@ -94,7 +92,7 @@ func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	})
 }
 
-// Admit feeds the relays and hosts of this region, and the relays of meshed regions. Hosts never talk across regions.
+// Admit feeds the relays and hosts of this region, and the relays of other regions. Hosts never talk across regions.
 func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe, _ history.Position) bool {
 	if !peer.Local() {
 		return peer.Remote.Role == replica.Relay && c.mayExportTo(peer.Remote.Site)

@@ -15,21 +15,24 @@ func (c *relayCopy) mayImport() bool {
 	return slices.Contains(c.Holders().Importers, c.Options.Self.Name)
 }
 
-// mayImportFrom keeps the rows of other regions out of one that is not meshed; see model/catalog/direct.go.
+// mayImportFrom keeps the rows of other regions out of one that the origin has not recorded. Its hosts
+// would have no list of relays to be sure of after a restart; see model/placement/change.go.
 // A relay that has no catalog may ask, since the sender checks too, and sends its catalog ahead of any row.
 func (c *relayCopy) mayImportFrom(peer *replica.Peer) bool {
 	recorded := c.Node.Catalog()
-	return peer.Remote.Role == replica.Origin || recorded == nil || recorded.IsMeshed(c.Options.Self.Site)
+	_, known := recorded.Membership(c.Options.Self.Site)
+	return peer.Remote.Role == replica.Origin || recorded == nil || known
 }
 
-// mayExportTo is the same rule, at the sender. A proof of freshness comes with the origin's
-// catalog, so a copy that has had the one without the other knows that no region is direct yet.
+// mayExportTo is the same rule, at the sender. A copy that has neither a catalog
+// nor a proof of freshness has heard nothing from the origin yet.
 func (c *relayCopy) mayExportTo(region string) bool {
 	recorded := c.Node.Catalog()
 	if recorded == nil {
 		return c.AsOf() != frontier.Never
 	}
-	return recorded.IsMeshed(region)
+	_, known := recorded.Membership(region)
+	return known
 }
 
 // followCatalog runs before the relay takes in the rows that came with a new catalog. One that is leaving must stop

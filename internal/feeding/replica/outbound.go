@@ -53,8 +53,6 @@ type Outbound struct {
 	Region *RegionFeed  // nil inside a site
 	// Claimed is the frontier with which the receiver subscribed.
 	Claimed row.Version
-	// Began is when the subscription arrived.
-	Began time.Duration
 
 	stream *mux.Stream
 	// cursorLock guards the Sender among those that hold only the copy's read lock; see takeBlocks.
@@ -75,7 +73,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	if old := c.OutboundTo(s.Peer); old != nil {
 		old.close(keepForSibling)
 	}
-	out := &Outbound{Session: s, Began: now, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
+	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
 	if !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
 		s.Post(endMessage())
@@ -85,7 +83,6 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.stream = s.Peer.Attach(out)
 	s.Peer.fed.Store(true)
 	out.Sender = out.Feed.Open(now, request)
-	c.Policy.HandleAccepted(out, request)
 	if out.Region == nil {
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}

@@ -18,8 +18,6 @@ type Policy interface {
 
 	// Admit says whether to feed a peer that has subscribed.
 	Admit(now time.Duration, peer *Peer, request *wire.Subscribe, theirs history.Position) bool
-	// HandleAccepted follows Admit, once the session is open and before it has sent anything.
-	HandleAccepted(out *Outbound, request *wire.Subscribe)
 	// Restored reports whether the copy holds all that it may have served or fed before its last start. Its receivers are told.
 	Restored() bool
 	// HandleHurry takes a receiver's word that a host is waiting for all that has been published so far.

@@ -112,7 +112,7 @@ func (c *cluster) start(name string, image []byte) {
 	switch role, _, _ := strings.Cut(name, "-"); role {
 	case "origin":
 		n.Site = home
-		n.exporter = exporter.New(exporter.Options{Options: options(replica.Origin), Regions: []string{region}, DirectRegions: []string{region}})
+		n.exporter = exporter.New(exporter.Options{Options: options(replica.Origin), Regions: []string{region}})
 		n.replica = n.exporter.Node
 	case "relay":
 		plan := route.NewPlan(route.Topology{
@@ -134,7 +134,7 @@ func (c *cluster) start(name string, image []byte) {
 	}
 	if n.exporter != nil {
 		n.replica.Learn(&catalog.Catalog{Tables: map[string]row.Table{"items": items}, Settings: catalog.Settings{
-			Bound: bound, Direct: map[string]catalog.Directness{region: {}},
+			Bound: bound,
 		}})
 		c.leader = cmp.Or(c.leader, name)
 		n.exporter.Copy(0).SetLeading(name == c.leader)

@@ -109,7 +109,6 @@ func lead(c *cluster, given command) {
 	c.leader = given.words[0]
 	for _, n := range c.nodes {
 		if n.exporter != nil && !n.isolated {
-			n.exporter.Copy(0).BeginTerm()
 			n.exporter.Copy(0).SetLeading(n.Name == c.leader)
 		}
 	}

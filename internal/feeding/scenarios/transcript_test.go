@@ -133,7 +133,6 @@ func describe(message *wire.Message) string {
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
 		add(true, "frontier=%d", body.Subscribe.Frontier)
-		add(body.Subscribe.Lease != 0, "with-lease")
 		add(body.Subscribe.Preferred, "preferred")
 		add(len(body.Subscribe.CheckSecret) > 0, "with-secret")
 	case *wire.Message_Start:
@@ -165,8 +164,6 @@ func describe(message *wire.Message) string {
 		add(progress.Advance > 0, "from %d to %d", progress.From, progress.From+progress.Advance)
 		add(progress.Drained, "drained")
 		add(progress.Restored, "restored")
-		add(progress.Complete, "complete")
-		add(progress.Lease != 0, "with-lease")
 	}
 	return strings.Join(words, " ")
 }

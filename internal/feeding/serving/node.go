@@ -15,23 +15,23 @@
 // host still lacks, and is then caught up (feed.State). Along the way the relay sends Progress messages,
 // which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
-// The copy is restored as soon as any of these holds:
+// The copy is restored as soon as either of these holds:
 //
 //  1. It has caught up with every one of its relays, while that relay was itself restored.
 //     Whatever the host served came from one of them. This takes moments; see restore.go,
 //     which also allows for relays that have been added or removed.
-//  2. It has caught up with one relay, after the origin had told that relay that it holds all that was ever sent
-//     into the region (feed/complete.go). This takes moments too, and is how a relay itself is
-//     restored as a rule. But it needs the origin, and a region that no other region feeds.
-//  3. Its frontier is proved to cover all that was published before the start. This needs only
+//  2. Its frontier is proved to cover all that was published before the start. This needs only
 //     one relay, but also the origin; see [Copy.Observe]. A host that is left waiting for it asks for the
 //     missing rows ahead of their deadlines; see hostCopy.hurryIfBlocked.
 //
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
 //
-// A plain host tries rules 1 and 2 in hostCopy.HandleProgress. Each rule has a story in ../scenarios/testdata, told message by
-// message: restart_with_both_relays (1), restart_of_a_relay (2) and restart_with_one_relay (3). old_disk shows why they are needed.
+// Rule 1 rests on rule 2, because a relay is restored by rule 2 alone. Neither asks what was sent to whom, or
+// by which route. A shortcut that did so went wrong in too many ways; see journal/bug-08-fast-restore.md.
+//
+// Each rule has a story in ../scenarios/testdata, told message by message: restart_with_both_relays (1),
+// and restart_with_one_relay and restart_of_a_relay (2). old_disk shows why they are needed.
 //
 // # Hosts and relays
 //
@@ -45,7 +45,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/tally"
-	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -97,9 +96,6 @@ func NewCopy(now time.Duration, base *replica.Copy, relays []string) *Copy {
 		sampling:    sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
 	}
 }
-
-// HandleAccepted is part of replica.Policy. Only the origin has anything to add to a session.
-func (c *Copy) HandleAccepted(*replica.Outbound, *wire.Subscribe) {}
 
 // servingCopy lets copyOf find a Copy inside whichever policy embeds it.
 func (c *Copy) servingCopy() *Copy { return c }

@@ -78,7 +78,7 @@ func (c *Copy) State(now time.Duration) State {
 
 // Observe looks at the frontier's proved age. The policy calls it after each Progress.
 //
-// It also applies rule 3, which every copy may use. Say that the copy started at 12:00, and the origin has
+// It also applies rule 2, which every copy may use. Say that the copy started at 12:00, and the origin has
 // confirmed that at 12:01 it had published nothing above the copy's frontier. Whatever the copy served before
 // 12:00 had been published by then, so it now holds that version of the row, or a newer one.
 func (c *Copy) Observe(now time.Duration) {

@@ -7,16 +7,14 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
-// HandleProgress restores the copy if a relay says that it is complete (rule 2, and feed/complete.go).
-// Otherwise it notes the relays that the copy has caught up with. A relay counts only if it is restored
+// HandleProgress notes the relays that the copy has caught up with. A relay counts only if it is restored
 // itself: one that has just come back with an old disk may lack rows that it once fed to this host.
 func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
 	relay := in.Peer.Remote.Name
 	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
 		c.caughtUpWith = append(c.caughtUpWith, relay)
 	}
-	_, complete := in.Receiver.Complete()
-	if !c.Restored() && (complete || c.hasAllThatWasImported(now)) {
+	if !c.Restored() && c.hasAllThatWasImported(now) {
 		c.BecomeRestored()
 	}
 	c.Observe(now)

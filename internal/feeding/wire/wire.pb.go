@@ -1155,8 +1155,6 @@ type Subscribe struct {
 	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
 	// The same for Rows.table_number.
 	KnowsAbbreviations bool `protobuf:"varint,61,opt,name=knows_abbreviations,json=knowsAbbreviations,proto3" json:"knows_abbreviations,omitempty"`
-	// The last lease that the relay was given for this partition, if it has lost no row since.
-	Lease uint64 `protobuf:"fixed64,70,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The receiver takes Forwarded, and answers with Receipt. An older release does not.
 	TakesForwarded bool `protobuf:"varint,85,opt,name=takes_forwarded,json=takesForwarded,proto3" json:"takes_forwarded,omitempty"`
 	// The receiver has just started, and would like its missing rows ahead of the comparison.
@@ -1270,13 +1268,6 @@ func (x *Subscribe) GetKnowsAbbreviations() bool {
 		return x.KnowsAbbreviations
 	}
 	return false
-}
-
-func (x *Subscribe) GetLease() uint64 {
-	if x != nil {
-		return x.Lease
-	}
-	return 0
 }
 
 func (x *Subscribe) GetTakesForwarded() bool {
@@ -2481,12 +2472,7 @@ type Progress struct {
 	// At some moment of this session the receiver lacked nothing of the sender's.
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The same, at a moment when the sender held all that it may ever have fed.
-	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
-	// The receiver holds every row that had been sent into its region by some time; see feed/complete.go.
-	// From the origin, that is the time of the last mark above. From a relay, it is the start of this session.
-	Complete bool `protobuf:"varint,70,opt,name=complete,proto3" json:"complete,omitempty"`
-	// With the first `complete` from the origin: the region's lease, to be shown in the next Subscribe.
-	Lease         uint64 `protobuf:"fixed64,71,opt,name=lease,proto3" json:"lease,omitempty"`
+	Restored      bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2568,20 +2554,6 @@ func (x *Progress) GetRestored() bool {
 		return x.Restored
 	}
 	return false
-}
-
-func (x *Progress) GetComplete() bool {
-	if x != nil {
-		return x.Complete
-	}
-	return false
-}
-
-func (x *Progress) GetLease() uint64 {
-	if x != nil {
-		return x.Lease
-	}
-	return 0
 }
 
 // Audited follows the last mend of an audit.
@@ -2935,11 +2907,7 @@ type Delivery struct {
 	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Frontier uint64                 `protobuf:"varint,2,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	// 24 bytes for each row: table, key and version, little-endian.
-	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The region's lease, or zero for none; see exporter/lease.go.
-	Lease uint64 `protobuf:"fixed64,70,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The session, if any, that is waiting for this note to be committed.
-	AwaitedBy     uint64 `protobuf:"varint,71,opt,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
+	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2993,20 +2961,6 @@ func (x *Delivery) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
-}
-
-func (x *Delivery) GetLease() uint64 {
-	if x != nil {
-		return x.Lease
-	}
-	return 0
-}
-
-func (x *Delivery) GetAwaitedBy() uint64 {
-	if x != nil {
-		return x.AwaitedBy
-	}
-	return 0
 }
 
 // Backlog is part of what a region lacked, in an origin's image.
@@ -3178,7 +3132,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xcc\x03\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xbc\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3192,10 +3146,9 @@ const file_wire_proto_rawDesc = "" +
 	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12\x1f\n" +
 	"\vknows_grids\x18< \x01(\bR\n" +
 	"knowsGrids\x12/\n" +
-	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12\x14\n" +
-	"\x05lease\x18F \x01(\x06R\x05lease\x12'\n" +
+	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
-	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\"\x1c\n" +
+	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fillJ\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
@@ -3274,7 +3227,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
-	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xff\x01\n" +
+	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xd9\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3283,9 +3236,7 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\x05 \x03(\x04R\n" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
-	"\brestored\x18\a \x01(\bR\brestored\x12\x1a\n" +
-	"\bcomplete\x18F \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05lease\x18G \x01(\x06R\x05lease\"\t\n" +
+	"\brestored\x18\a \x01(\bR\brestoredJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
@@ -3309,14 +3260,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\x06R\x06author\x126\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x16.freshet.wire.DeliveryR\n" +
-	"deliveries\"\x87\x01\n" +
+	"deliveries\"^\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x14\n" +
-	"\x05lease\x18F \x01(\x06R\x05lease\x12\x1d\n" +
-	"\n" +
-	"awaited_by\x18G \x01(\x04R\tawaitedBy\"d\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"d\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +

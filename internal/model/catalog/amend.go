@@ -43,7 +43,6 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 		amendment.LongestBound = c.AnyBound()
 	}
 	amendment.Relays, amendment.Changes = c.amendRelays(poll, next)
-	amendment.Direct = c.amendDirect(poll, amendment.Settings, next)
 	for _, file := range poll.Files {
 		for name, table := range file.Tables {
 			if _, recorded := c.Table(name); recorded || !poll.agrees(func(other *Catalog) bool { return other.Tables[name] == table }) {

@@ -45,8 +45,6 @@ type Settings struct {
 	Relays map[string]placement.List
 	// Changes has the rest of each region's placement.Membership, if its relays have ever changed.
 	Changes map[string]placement.Change `json:",omitempty"`
-	// Direct has the regions that no other region may feed; see direct.go.
-	Direct map[string]Directness `json:",omitempty"`
 	// LongestBound is the longest of the bounds that were in force before this one. A
 	// node that is cut off may still go by it. Where there was no limit, it is [Forever].
 	LongestBound time.Duration `json:",omitzero"`
@@ -54,7 +52,7 @@ type Settings struct {
 
 func (s Settings) equal(other Settings) bool {
 	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal) &&
-		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal) && maps.Equal(s.Direct, other.Direct)
+		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal)
 }
 
 // Forever stands for a bound that is switched off, where bounds are compared.

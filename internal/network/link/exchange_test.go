@@ -268,3 +268,15 @@ func FuzzStream(f *testing.F) {
 		})
 	})
 }
+
+// A release of protocol 2 may claim a frontier that it lacks deletes of, or call itself restored too soon.
+// The earliest ones also send only half of a block's checksum.
+func TestANodeOfFeedProtocolTwoIsRefused(t *testing.T) {
+	t.Parallel()
+	callee, caller := start(t, "a", "us", anyPort), start(t, "b", "eu", anyPort, func(e *end) { e.hello.Protocol = 2 })
+	caller.SetPeers([]Remote{callee.remote})
+	eventually(t, "the log says what to do", func() bool { return callee.logged("run the same release on both") })
+	if callee.opened.Load()+caller.opened.Load() > 0 {
+		t.Error("the connection reached a replica")
+	}
+}

@@ -13,9 +13,11 @@ import (
 	"github.com/larkfeed/freshet/internal/network/port"
 )
 
-// Protocol rises with every change to frames that an older node would misread.
+// Protocol rises with every change to frames that an older node would misread, and whenever
+// an older node's word can no longer be trusted. Nodes of protocol 2 could claim a frontier that they lacked
+// deletes of, call themselves restored too soon, or check only half of a block's checksum.
 // The hello's own layout never changes, so any two releases can say why they disagree.
-const Protocol = 2
+const Protocol = 3
 
 const maxHello = 2048
 

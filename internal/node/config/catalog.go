@@ -26,10 +26,6 @@ func (c *Config) Catalog() *catalog.Catalog {
 	for _, region := range c.Regions {
 		proposed.Relays[region.Name] = region.Relays
 	}
-	proposed.Direct = map[string]catalog.Directness{}
-	for _, region := range c.DirectRegions() {
-		proposed.Direct[region] = catalog.Directness{}
-	}
 	return proposed
 }
 
@@ -78,11 +74,6 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 		if !slices.Equal(listed, inLog) {
 			found = append(found, fmt.Errorf("its file gives %s other relays than the origin recorded, which are in force: make the files alike. It has %v, and the origin %v",
 				region.Name, listed, inLog))
-		}
-	}
-	for _, region := range c.MeshRegions() {
-		if recorded.IsDirect(region) {
-			found = append(found, fmt.Errorf("its file links %s to other regions, but the origin recorded no such link, so none feeds it: restart the origin nodes with those links in their files", region))
 		}
 	}
 	return errors.Join(found...)

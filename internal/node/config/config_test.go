@@ -47,13 +47,6 @@ func TestDefaultsAndReverseLinks(t *testing.T) {
 	}
 }
 
-// The origin tells only a direct region that it has lost no row, which it cannot know if another region may feed it.
-func TestARegionWithALinkToAnotherIsNotDirect(t *testing.T) {
-	if got := mustParse(t, example(t)).DirectRegions(); len(got) != 0 {
-		t.Errorf("direct regions of a mesh = %v", got)
-	}
-}
-
 func TestAStepIsTakenDownToAPowerOfTwo(t *testing.T) {
 	for text, want := range map[string]string{"0.001": "2^-10", "2^-10": "2^-10", "0.25": "2^-2", "3": "2^1", "auto": "auto", "exact": "exact"} {
 		c := mustParse(t, example(t, "format: fp16", "format: fp16, precision: "+text))

@@ -63,11 +63,6 @@ func (c *Config) MeshRegions() []string {
 	return slices.DeleteFunc(c.RegionNames(), func(region string) bool { return len(c.Budgets(region)) <= 1 })
 }
 
-// DirectRegions lists the other regions, which only the origin can feed. Every link has both directions.
-func (c *Config) DirectRegions() []string {
-	return slices.DeleteFunc(c.RegionNames(), func(region string) bool { return len(c.Budgets(region)) > 1 })
-}
-
 // Lenders names, for each relay of those regions, the one whose partitions it takes over, and so whose budget it may need.
 func (c *Config) Lenders() map[string]string {
 	lenders := map[string]string{}

@@ -144,7 +144,6 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	}
 	o.replica = exporter.New(exporter.Options{
 		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions(),
-		DirectRegions: cluster.DirectRegions(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials

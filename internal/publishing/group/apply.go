@@ -84,11 +84,8 @@ func (m *member) apply(message *raftpb.Message) {
 	}
 	m.onMachine(func(now time.Duration) {
 		for i, e := range entries {
-			if e.GetType() != raftpb.EntryNormal {
-				continue
-			}
-			if len(e.Data) == 0 {
-				m.machine.BeginTerm()
+			// Raft logs an empty entry at the start of a term, and in place of a change of members that it is not ready for.
+			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 				continue
 			}
 			if result, err := m.machine.Apply(now, e.Data); waiting[i] != nil {

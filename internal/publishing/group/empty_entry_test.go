@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// A machine that is told of a new term while it leads forgets which sessions wait for a lease, and never feeds them.
+// Raft turns a change of members that it is not ready for into an empty entry, like the one that begins a term.
 // See TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed in package simulation.
 func TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, jobs := range map[string]int{"control": 0, "the machine is a second behind": 5000} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 4, 1, func(w *world) {

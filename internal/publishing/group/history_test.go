@@ -138,6 +138,9 @@ type place struct{ Count, Chain uint64 }
 
 func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 	version, err := w.Ledger.Apply(now, entry)
+	if len(entry) == 0 || entry[0] == ledger.TermEntry(0)[0] {
+		w.termBegun = true
+	}
 	h := w.history
 	w.Chain = xxh3.HashSeed(entry, w.Chain+version)
 	if w.Count++; w.Count > uint64(len(h.steps)) {
@@ -157,16 +160,8 @@ func (w *watcher) Confirm(asOf time.Duration) {
 	}
 }
 
-func (w *watcher) BeginTerm() {
-	w.Ledger.BeginTerm()
-	w.termBegun = true
-}
-
 func (w *watcher) SetLeading(leading bool) {
 	w.Ledger.SetLeading(leading)
-	if leading && !w.termBegun {
-		w.history.violate("%s leads group %d before its machine has heard of the term", w.process.name, w.history.group)
-	}
 	w.termBegun = w.termBegun && !leading
 }
 

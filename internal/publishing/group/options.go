@@ -111,8 +111,6 @@ type Machine interface {
 	Apply(now time.Duration, entry []byte) (uint64, error)
 	// Confirm says that all that was committed before asOf has been applied.
 	Confirm(asOf time.Duration)
-	// BeginTerm is called at the entry with which Raft begins each term, whatever release its leader runs.
-	BeginTerm()
 	// SetLeading(true) follows all entries of earlier terms, and SetLeading(false) precedes all of later ones.
 	SetLeading(leading bool)
 	// Poll is called about once a tick.

@@ -255,13 +255,6 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 	}
 }
 
-// BeginTerm is part of group.Machine.
-func (l *Ledger) BeginTerm() {
-	for _, held := range l.copies {
-		held.BeginTerm()
-	}
-}
-
 // SetLeading is part of group.Machine.
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading

@@ -85,7 +85,6 @@ func (s *leaderAndRelay) commit(entry []byte) uint64 {
 }
 
 func (s *leaderAndRelay) elect() {
-	s.ledger.BeginTerm()
 	s.commit(TermEntry(s.lives<<32 | uint64(len(s.log)+1)))
 }
 

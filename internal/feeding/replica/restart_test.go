@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -47,21 +46,13 @@ func newDirectChain(t *testing.T) *chain {
 	c := &chain{T: t}
 	options := chainOptions("origin", "training", replica.Origin)
 	options.FeedMemory = 1 << 30
-	c.origin = exporter.New(exporter.Options{Options: options, Regions: []string{"east"}, DirectRegions: []string{"east"}})
+	c.origin = exporter.New(exporter.Options{Options: options, Regions: []string{"east"}})
 	c.add(c.origin.Node)
-	c.recordEast(1, catalog.Directness{})
 	c.origin.Copy(0).SetLeading(true)
 	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
 	c.startRelay(1, nil)
 	c.runWithLog(2 * chainTarget)
 	return c
-}
-
-func (c *chain) recordEast(revision uint64, state catalog.Directness) {
-	c.origin.Learn(&catalog.Catalog{
-		Tables: map[string]row.Table{"hot": hotTable, "cold": coldTable}, Revision: revision,
-		Settings: catalog.Settings{Bound: c.origin.Bound(), Direct: map[string]catalog.Directness{"east": state}},
-	})
 }
 
 // restartRelay starts the relay again from an image that lacks a second's rows, and returns how long it took to be ready.
@@ -84,29 +75,25 @@ func (c *chain) restartRelay() time.Duration {
 	return c.now - started
 }
 
-func TestOnAFullLinkARestartedRelayNeedNotWaitForItsFrontier(t *testing.T) {
+// The relay may have served rows that nobody else in the region has, and cannot know which. So it waits for all that
+// was published before its start. On a full link that would take a whole target, if it did not ask for those rows first.
+func TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart(t *testing.T) {
 	for _, newLeader := range []bool{false, true} {
 		c := newDirectChain(t)
-		if newLeader { // the feed then knows nothing of what was sent before
+		if newLeader {
 			c.origin.Copy(0).SetLeading(false)
 			c.origin.Copy(0).SetLeading(true)
 			c.runWithLog(2 * time.Second)
 		}
+		before := c.relay.Copy(0).Status(c.now).Age
 		waited := c.restartRelay()
 		age := c.relay.Copy(0).Status(c.now).Age
-		t.Logf("new leader %t: ready after %v, with a frontier that is %v old", newLeader, waited, age)
-		if waited > chainTarget/10 || age < chainTarget/2 {
-			t.Errorf("new leader %t: the relay waited for its frontier, or the link is not full", newLeader)
+		t.Logf("new leader %t: the frontier was %v old, and the relay was ready after %v", newLeader, before, waited)
+		if age > waited {
+			t.Errorf("new leader %t: the relay was ready though its frontier, which is %v old, had not passed its start", newLeader, age)
 		}
-	}
-}
-
-// Most origin nodes have been restarted with a link between regions. The leader and the relay still have the old file.
-func TestAProofIsVoidOnceTheRegionIsNoLongerDirect(t *testing.T) {
-	c := newDirectChain(t)
-	c.recordEast(2, catalog.Directness{LeavingSince: 2})
-	waited := c.restartRelay()
-	if age := c.relay.Copy(0).Status(c.now).Age; age > waited {
-		t.Errorf("the relay was ready after %v, though its frontier, which is %v old, had not passed its start", waited, age)
+		if before < chainTarget/2 || waited > chainTarget/2 {
+			t.Errorf("new leader %t: the link is not full, or the relay did not hurry", newLeader)
+		}
 	}
 }

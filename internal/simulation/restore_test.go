@@ -6,21 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
-
-func (w *world) directRegions(n *node) []string {
-	if w.mesh || n.Name == w.withoutLeases {
-		return nil
-	}
-	return w.regions
-}
 
 // newFullDirectWorld returns a cluster of one region, which only the origin feeds, over a link that is often full.
 func newFullDirectWorld(t *testing.T, seed uint64) *world {
@@ -36,7 +27,7 @@ func newFullDirectWorld(t *testing.T, seed uint64) *world {
 	w.log = append(w.log, entry{catalog: w.catalogWithoutRelays()})
 	w.plan = w.newPlan(0)
 	if seed%4 != 0 {
-		w.options.FeedMemory = 1 << 30 // a feed that spills proves nothing
+		w.options.FeedMemory = 1 << 30
 	}
 	for _, n := range w.nodes {
 		w.start(n)
@@ -56,17 +47,15 @@ func TestFaultsWhileRestartedNodesAreToldThatTheyAreComplete(t *testing.T) {
 	})
 }
 
-// The region is being given its first link to another, and so far one origin node has been restarted with the new file.
-// That node feeds the second relay. The first comes back to a leader with the old file, and still has its lease.
-func TestALeaseEndsWhenALeaderFeedsWithoutOne(t *testing.T) {
+// Each of two leaders feeds another relay. The second relay then loses its disk, and the first leader is back.
+func TestARelayIsNotRestoredByALeaderThatMissedWhatAnotherSent(t *testing.T) {
 	w := newFullDirectWorld(t, 1)
-	unchanged, changed := w.withRole(replica.Origin)[0], w.withRole(replica.Origin)[1]
+	one, other := w.withRole(replica.Origin)[0], w.withRole(replica.Origin)[1]
 	first, second := w.named("east-relay-0"), w.named("east-relay-1")
-	w.withoutLeases = changed.Name
-	w.stop(changed)
-	w.start(changed)
+	w.stop(other)
+	w.start(other)
 	watch := &restoreWatch{world: w, highest: make([]row.Version, len(w.rows)), owed: map[life][]row.Version{}}
-	w.elect(unchanged)
+	w.elect(one)
 	w.run(target, w.train, watch.check)
 
 	const away = 10 * time.Second
@@ -78,12 +67,12 @@ func TestALeaseEndsWhenALeaderFeedsWithoutOne(t *testing.T) {
 			w.hangUp(c, 1, false)
 		}
 	}
-	w.elect(changed)
+	w.elect(other)
 	w.run(away-step, w.train, watch.check)
 
 	w.stop(second)
 	second.disk = disk.NewMemory()
-	w.elect(unchanged)
+	w.elect(one)
 	w.cutFor([2]string{home, second.Name}, away)
 	w.rate /= 4 // so that the rows which only the second relay had take a while to come again
 	w.start(second)
@@ -203,40 +192,4 @@ func (w *world) maybeChangeLeader() {
 			w.start(old)
 		}
 	})
-}
-
-// The relays have been restarted with links between the regions, and the origin nodes have not.
-func TestRelaysUseNoNewLinkUntilTheOriginHasRecordedIt(t *testing.T) {
-	w := newWorld(t, 1)
-	for seed := uint64(2); !w.mesh || len(w.regions) < 2; seed++ {
-		w = newWorld(t, seed)
-	}
-	w.recordRelays()
-	w.membership.file.Direct = map[string]catalog.Directness{"east": {}}
-	fedByNeighbour := func() bool {
-		for _, n := range []*node{w.relay("east", 0), w.relay("east", 1)} {
-			for held := range n.replica.Copies {
-				if in := held.RemoteInbound(); in != nil && in.Peer.Remote.Role == replica.Relay && in.Receiver.State() != feed.Opening {
-					return true
-				}
-			}
-		}
-		return false
-	}
-	w.run(target, w.train)
-	w.cutFor([2]string{home, "east"}, 3*bound)
-	w.run(bound, w.train, func() {
-		if fedByNeighbour() {
-			w.fatalf("another region feeds east, which is recorded as direct")
-		}
-	})
-
-	w.heal()
-	w.membership.file.Direct = nil
-	w.run(target, w.train)
-	w.cutFor([2]string{home, "east"}, bound)
-	w.run(bound/2, w.train)
-	if !fedByNeighbour() {
-		w.fatalf("no other region feeds east, though the origin's files have its links")
-	}
 }
