@@ -88,6 +88,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.MembershipService/Init", "operator"},
 			{origin, "v1.TableService/List", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
+			{origin, "v1.TableService/Rescue", "operator origin"},
 			{origin, "v1.TableService/Explain", "monitor operator"},
 			{origin, "report.v1.ReportService/Audit", "origin"},
 			{host, "v1.LookupService/Lookup", "reader trainer operator"},

@@ -73,9 +73,6 @@ func (c cluster) overfillLink(trainer *trainer) (ids []uint64) {
 // On a full link a region always lacks rows that a recent backup has. The operator follows the second remedy
 // of docs/recovery.md: "To keep the region's rows, salvage them, override as below, and import them."
 func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, relays, rescued := newTrainer(c.publisher("trainer")), c.Relays["europe"], t.TempDir()
 	items := c.overfillLink(trainer)
@@ -110,9 +107,6 @@ func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
 
 // On a full link a frontier stands still while rows arrive. So a copy's frontier does not say whether it is the newest.
 func TestSalvageKeepsEveryRowThatAnyFolderHas(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
 	items := c.overfillLink(trainer)

@@ -14,13 +14,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 	"github.com/larkfeed/freshet/internal/tool/salvage"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func (c cluster) salvageLossCommand(snapshot string, folders []string, flags ...string) *exec.Cmd {
@@ -68,9 +68,6 @@ func (c cluster) salvageLossHeld(node *local.Process, table string) (rows int) {
 // This is docs/recovery.md's "only hosts are ahead", where one shard's host has crashed and so has saved nothing.
 // The restored origin still has the older rows of that shard, and no other copy of them is left.
 func TestImportingAPartialSalvageKeepsThePartitionsThatItLacks(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.Shards = 2
 	c := start(t, plan)
@@ -111,9 +108,6 @@ func TestImportingAPartialSalvageKeepsThePartitionsThatItLacks(t *testing.T) {
 
 // The operator begins with too few folders, interrupts that, and gives all of them.
 func TestASalvageThatIsRunAgainTakesRowsFromTheFoldersThatItNames(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.Shards = 2
 	c := start(t, plan)
@@ -156,9 +150,6 @@ func TestASalvageThatIsRunAgainTakesRowsFromTheFoldersThatItNames(t *testing.T) 
 // A load waits for a thin link, so the region's frontier stands still while rows arrive.
 // One relay goes down early in it. Its sibling gets many more rows before the origin is lost.
 func TestASalvageTakesRowsThatOnlyOneOfItsFoldersHas(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.Budget = 400_000
 	c := start(t, plan)
@@ -208,9 +199,6 @@ func TestASalvageTakesRowsThatOnlyOneOfItsFoldersHas(t *testing.T) {
 // docs/recovery.md: "To keep the region's rows, salvage them, override as below, and import them."
 // The restored origin takes publishes until somebody notices, and the region is fed none of them.
 func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, relay := newTrainer(c.publisher("trainer")), c.Relays["europe"][0]
 	inBackup, inRegion, onOrigin := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
@@ -242,5 +230,71 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	output := c.mustCommand("import", snapshot)
 	if old, rescued, newest := existing(inBackup), existing(inRegion), existing(onOrigin); old != 100 || rescued != 100 || newest != 100 {
 		t.Errorf("of 100 each, the origin has %d rows of the backup, %d of the region, and %d that it acknowledged since:\n%s", old, rescued, newest, output)
+	}
+}
+
+// The region's rows are newer than the backup's, although the override has given those higher versions.
+// Some have been written or deleted since, and a trainer goes on writing others during the import.
+func TestImportingASalvageAfterAnOverrideUndoesNothingNewer(t *testing.T) {
+	c := start(t, smallest())
+	trainer, relay, ids := newTrainer(c.publisher("trainer")), c.Relays["europe"][0], hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	snapshot := t.TempDir()
+	c.stopAll(relay)
+	if output, err := c.salvage(snapshot, relay.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.restartOn(backups, c.Origins...)
+	c.awaitWhole()
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.mustCommand("override", "--accept-data-loss")
+
+	written, deleted, busy, lost := ids[:20], ids[20:40], ids[40:60], ids[60:]
+	origin := c.origin()
+	c.await(func() error { // until every group has applied the override
+		rows, err := origin.Read(c.ctx, "users", ids)
+		if err == nil && slices.ContainsFunc(rows, func(r client.PublishedRow) bool { return row.Version(r.Version).Era() == 0 }) {
+			err = errors.New("some rows have not been stamped again")
+		}
+		return err
+	})
+	publisher, weight := c.publisher("restarted"), float32(3)
+	publish := func(ids, deletes []uint64) error {
+		batch := client.Batch{Table: "users", IDs: ids, Deletes: deletes}
+		for _, id := range ids {
+			batch.Values = client.Encode(batch.Values, client.FP32, []float32{1, 2, float32(id), weight})
+		}
+		_, err := publisher.Publish(c.ctx, batch)
+		return err
+	}
+	check := func(ids []uint64, weight float32) error {
+		rows, err := origin.Read(c.ctx, "users", ids)
+		for i, published := range rows {
+			want := client.Encode(nil, client.FP32, []float32{1, 2, float32(ids[i]), weight})
+			if weight == 0 && published.Value != nil || weight != 0 && !bytes.Equal(published.Value, want) {
+				return fmt.Errorf("user %d is %v, and should end in %v", ids[i], client.Decode(nil, client.FP32, published.Value), weight)
+			}
+		}
+		return err
+	}
+	c.must(publish(written, deleted))
+	stop := c.inBackground(func() error {
+		weight++
+		return errors.Join(publish(busy, nil), check(busy, weight))
+	})
+	c.mustCommand("import", snapshot)
+	c.mustCommand("import", snapshot)
+	stop()
+	c.must(errors.Join(check(written, 3), check(deleted, 0), check(busy, weight), check(lost, 2)))
+
+	files, err := filepath.Glob(filepath.Join(snapshot, "users-*.safetensors"))
+	c.must(err)
+	for _, arguments := range [][]string{{snapshot, "--others", "delete"}, files} {
+		if output, err := c.command(append([]string{"import"}, arguments...)...); err == nil {
+			t.Errorf("import %v went ahead: %s", arguments, output)
+		}
 	}
 }

@@ -36,7 +36,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	return c.write(ctx, origin)
+	return c.write(ctx, origin, nil)
 }
 
 func (c *snapshotFlags) fileBytes() (int64, error) {
@@ -48,7 +48,7 @@ func (c *snapshotFlags) fileBytes() (int64, error) {
 }
 
 // write makes the snapshot, and prints what is in it.
-func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source) error {
+func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source, salvage *snapshot.Salvage) error {
 	fileBytes, err := c.fileBytes()
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source) error
 		return err
 	}
 	progress, stop := showProgress()
-	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress}.Run(ctx)
+	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress, Salvage: salvage}.Run(ctx)
 	stop()
 	if err != nil {
 		return err

@@ -11,19 +11,21 @@ import (
 
 type importCommand struct {
 	originFlags
-	Paths  []localPath       `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
-	Table  []string          `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
-	Rename map[string]string `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
-	Others snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
-	Writer string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
-	Rate   string            `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
-	Exact  bool              `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
-	DryRun bool              `help:"Check the files and count the rows, and publish nothing."`
+	Paths    []localPath       `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
+	Table    []string          `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
+	Rename   map[string]string `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
+	Others   snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	Doubtful string            `enum:"ask,keep,take" default:"ask" help:"For a salvage: whether to keep the origin's row or take the salvaged one, where the origin cannot tell which is newer. Ask keeps it, and fails."`
+	Writer   string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
+	Rate     string            `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
+	Exact    bool              `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
+	DryRun   bool              `help:"Check the files and count the rows, and publish nothing."`
 }
 
 func (*importCommand) Help() string {
 	return "All files are checked first. Then the rows that differ from the origin's are published, under new versions, " +
-		"so importing an older export rolls back. Stop the trainer first. After an interruption, run it again."
+		"so importing an older export rolls back. Stop the trainer first. After an interruption, run it again. " +
+		"A salvage is merged instead: it deletes nothing, overwrites nothing newer, and the trainer may run."
 }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {
@@ -42,7 +44,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	progress, stop := showProgress()
 	job := snapshot.Import{
 		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
-		BytesPerSecond: float64(rate) / 8, Progress: progress,
+		BytesPerSecond: float64(rate) / 8, TakeDoubtful: c.Doubtful == "take", Progress: progress,
 	}
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))
@@ -55,6 +57,9 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if outcomes[0].Salvaged {
+		return c.reportSalvage(outcomes)
+	}
 	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
 	for _, o := range outcomes {
@@ -64,6 +69,24 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
 	return columns.Flush()
+}
+
+// reportSalvage fails if rows were left out that may be newer than the origin's, unless the operator has chosen that.
+func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
+	columns, doubtful := newColumns(), 0
+	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tNEWER AT THE ORIGIN\tIN DOUBT")
+	for _, o := range outcomes {
+		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Superseded, o.Doubtful)
+		doubtful += o.Doubtful
+	}
+	if c.DryRun {
+		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
+	}
+	if err := columns.Flush(); err != nil || doubtful == 0 || c.Doubtful == "keep" {
+		return err
+	}
+	return fmt.Errorf("%d rows were left as the origin has them, because it may have changed them later than the salvaged copies did: "+
+		"keep the salvage, and import it again with --doubtful take to publish them, or --doubtful keep to leave them", doubtful)
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {

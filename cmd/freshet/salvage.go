@@ -1,10 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -21,7 +22,7 @@ type salvageCommand struct {
 
 func (*salvageCommand) Help() string {
 	return "This is for when the origin's data is gone. It needs no running node, and changes nothing in the data folders. " +
-		"Each partition is taken from the folder that has its newest copy. `freshet import` loads the snapshot into a new cluster."
+		"Each row is taken from the folder that has its newest version. `freshet import` merges the snapshot into this cluster or a new one."
 }
 
 func (c *salvageCommand) Run(ctx context.Context) error {
@@ -31,10 +32,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	}
 	var folders []disk.FS
 	for _, path := range c.Data {
-		if _, err := os.Stat(string(path)); err != nil { // or disk.OS would make it
-			return fmt.Errorf("--data: %w", err)
-		}
-		folder, err := disk.OS(string(path))
+		folder, err := disk.ReadOnly(string(path))
 		if err != nil {
 			return fmt.Errorf("--data: %w", err)
 		}
@@ -49,17 +47,21 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("no folder has partitions %v: give the folders of all of a region's relays, or of a host of each shard. "+
 			"If those partitions had no rows, or their copies are gone too, add --partial", missing)
 	}
-	if err := c.write(ctx, source); err != nil {
+	salvaged := source.Salvage()
+	if err := c.write(ctx, source, salvaged); err != nil {
 		return err
 	}
 	columns := newColumns()
 	fmt.Fprintln(columns, "\nPARTITION\tHAS EVERY CHANGE UP TO\tFROM")
-	for p, choice := range source.Choices() {
-		if choice.Folder == nil {
-			fmt.Fprintf(columns, "%d\t-\tnowhere\n", p)
-			continue
+	for p, partition := range salvaged.Partitions {
+		upTo, from := "-", []string(nil)
+		if frontier := partition.Frontier(); frontier != 0 {
+			upTo = frontier.Time().Format(time.RFC3339)
 		}
-		fmt.Fprintf(columns, "%d\t%s\t%s\n", p, choice.Frontier.Time().Format(time.RFC3339), choice.Folder)
+		for _, held := range partition.Copies {
+			from = append(from, held.Folder)
+		}
+		fmt.Fprintf(columns, "%d\t%s\t%s\n", p, upTo, cmp.Or(strings.Join(from, ", "), "nowhere"))
 	}
 	return columns.Flush()
 }

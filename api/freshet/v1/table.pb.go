@@ -266,6 +266,218 @@ func (x *DropResponse) GetVersion() uint64 {
 	return 0
 }
 
+type RescueRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Ids   []uint64               `protobuf:"fixed64,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The version that each salvaged row has: first those of ids, then those of deletes.
+	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// The rows end to end. At most one dense layer.
+	Values []byte `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
+	// Rows that the lost history had deleted. `freshet import` sends none.
+	Deletes []uint64 `protobuf:"fixed64,10,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
+	// The history that the salvaged copies had followed, oldest first, and the
+	// highest version that they had of it. Both are empty for another cluster's rows.
+	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
+	Highest uint64                `protobuf:"fixed64,7,opt,name=highest,proto3" json:"highest,omitempty"`
+	// Publish the doubtful rows too.
+	TakeDoubtful bool `protobuf:"varint,8,opt,name=take_doubtful,json=takeDoubtful,proto3" json:"take_doubtful,omitempty"`
+	// Only count.
+	DryRun        bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescueRequest) Reset() {
+	*x = RescueRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescueRequest) ProtoMessage() {}
+
+func (x *RescueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
+func (*RescueRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RescueRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RescueRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RescueRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *RescueRequest) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *RescueRequest) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *RescueRequest) GetDeletes() []uint64 {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
+}
+
+func (x *RescueRequest) GetTerms() []*RescueRequest_Term {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *RescueRequest) GetHighest() uint64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *RescueRequest) GetTakeDoubtful() bool {
+	if x != nil {
+		return x.TakeDoubtful
+	}
+	return false
+}
+
+func (x *RescueRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+// RescueResponse counts the rows by what became of them.
+type RescueResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group had those bytes already.
+	Unchanged uint64 `protobuf:"varint,1,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// Published over an older value, or where there was none.
+	Changed uint64 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`
+	Added   uint64 `protobuf:"varint,3,opt,name=added,proto3" json:"added,omitempty"`
+	Deleted uint64 `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Left out, because the group has written or deleted the row since.
+	Superseded uint64 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// Left out, because the group cannot tell which state is newer.
+	Doubtful      uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescueResponse) Reset() {
+	*x = RescueResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescueResponse) ProtoMessage() {}
+
+func (x *RescueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
+func (*RescueResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RescueResponse) GetUnchanged() uint64 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetSuperseded() uint64 {
+	if x != nil {
+		return x.Superseded
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetDoubtful() uint64 {
+	if x != nil {
+		return x.Doubtful
+	}
+	return 0
+}
+
 type ExplainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -276,7 +488,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +500,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +513,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -330,7 +542,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +554,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +567,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -392,7 +604,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +616,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +629,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holding) GetNode() string {
@@ -461,7 +673,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +685,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +698,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -531,6 +743,60 @@ func (x *RegionHolding) GetDueIn() *durationpb.Duration {
 	return nil
 }
 
+// Term is a leader's term that issued versions.
+type RescueRequest_Term struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The group's last version before the term began.
+	After         uint64 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescueRequest_Term) Reset() {
+	*x = RescueRequest_Term{}
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescueRequest_Term) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescueRequest_Term) ProtoMessage() {}
+
+func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
+func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *RescueRequest_Term) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RescueRequest_Term) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 var File_freshet_v1_table_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_table_proto_rawDesc = "" +
@@ -552,7 +818,31 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"6\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xd7\x02\n" +
+	"\rRescueRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x06R\x03ids\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x16\n" +
+	"\x06values\x18\x05 \x01(\fR\x06values\x12\x18\n" +
+	"\adeletes\x18\n" +
+	" \x03(\x06R\adeletes\x124\n" +
+	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
+	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
+	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x1a,\n" +
+	"\x04Term\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\"\xb4\x01\n" +
+	"\x0eRescueResponse\x12\x1c\n" +
+	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
+	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
+	"\x05added\x18\x03 \x01(\x04R\x05added\x12\x18\n" +
+	"\adeleted\x18\x06 \x01(\x04R\adeleted\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x04 \x01(\x04R\n" +
+	"superseded\x12\x1a\n" +
+	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +
@@ -570,10 +860,11 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xc8\x01\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\x89\x02\n" +
 	"\fTableService\x129\n" +
 	"\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x129\n" +
-	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12B\n" +
+	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
+	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12B\n" +
 	"\aExplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
@@ -588,34 +879,40 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_table_proto_rawDescData
 }
 
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(*ListRequest)(nil),         // 0: freshet.v1.ListRequest
 	(*ListResponse)(nil),        // 1: freshet.v1.ListResponse
 	(*DropRequest)(nil),         // 2: freshet.v1.DropRequest
 	(*DropResponse)(nil),        // 3: freshet.v1.DropResponse
-	(*ExplainRequest)(nil),      // 4: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 5: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 6: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 7: freshet.v1.RegionHolding
-	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
+	(*RescueRequest)(nil),       // 4: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 5: freshet.v1.RescueResponse
+	(*ExplainRequest)(nil),      // 6: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 7: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 8: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 9: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),  // 10: freshet.v1.RescueRequest.Term
+	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	6, // 0: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	7, // 1: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	6, // 2: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	8, // 3: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	0, // 4: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	2, // 5: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	4, // 6: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	1, // 7: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	3, // 8: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	5, // 9: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	10, // 0: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	8,  // 1: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	9,  // 2: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	8,  // 3: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	11, // 4: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	0,  // 5: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	2,  // 6: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	4,  // 7: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	6,  // 8: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	1,  // 9: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	3,  // 10: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	5,  // 11: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	7,  // 12: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -629,7 +926,7 @@ func file_freshet_v1_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

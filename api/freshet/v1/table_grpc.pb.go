@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	TableService_List_FullMethodName    = "/freshet.v1.TableService/List"
 	TableService_Drop_FullMethodName    = "/freshet.v1.TableService/Drop"
+	TableService_Rescue_FullMethodName  = "/freshet.v1.TableService/Rescue"
 	TableService_Explain_FullMethodName = "/freshet.v1.TableService/Explain"
 )
 
@@ -38,6 +39,10 @@ type TableServiceClient interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(ctx context.Context, in *DropRequest, opts ...grpc.CallOption) (*DropResponse, error)
+	// Rescue offers one group rows that were salvaged from data folders. The group
+	// publishes those that it can prove newer than its own, and touches no other row.
+	// Trainers may publish meanwhile. It is safe to send again.
+	Rescue(ctx context.Context, in *RescueRequest, opts ...grpc.CallOption) (*RescueResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
 	// and answers travel on the feeds' connections, and so within the budgets.
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error)
@@ -71,6 +76,16 @@ func (c *tableServiceClient) Drop(ctx context.Context, in *DropRequest, opts ...
 	return out, nil
 }
 
+func (c *tableServiceClient) Rescue(ctx context.Context, in *RescueRequest, opts ...grpc.CallOption) (*RescueResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RescueResponse)
+	err := c.cc.Invoke(ctx, TableService_Rescue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tableServiceClient) Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExplainResponse)
@@ -95,6 +110,10 @@ type TableServiceServer interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(context.Context, *DropRequest) (*DropResponse, error)
+	// Rescue offers one group rows that were salvaged from data folders. The group
+	// publishes those that it can prove newer than its own, and touches no other row.
+	// Trainers may publish meanwhile. It is safe to send again.
+	Rescue(context.Context, *RescueRequest) (*RescueResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
 	// and answers travel on the feeds' connections, and so within the budgets.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
@@ -113,6 +132,9 @@ func (UnimplementedTableServiceServer) List(context.Context, *ListRequest) (*Lis
 }
 func (UnimplementedTableServiceServer) Drop(context.Context, *DropRequest) (*DropResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
+}
+func (UnimplementedTableServiceServer) Rescue(context.Context, *RescueRequest) (*RescueResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rescue not implemented")
 }
 func (UnimplementedTableServiceServer) Explain(context.Context, *ExplainRequest) (*ExplainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
@@ -174,6 +196,24 @@ func _TableService_Drop_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableService_Rescue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RescueRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).Rescue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_Rescue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).Rescue(ctx, req.(*RescueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableService_Explain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExplainRequest)
 	if err := dec(in); err != nil {
@@ -206,6 +246,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drop",
 			Handler:    _TableService_Drop_Handler,
+		},
+		{
+			MethodName: "Rescue",
+			Handler:    _TableService_Rescue_Handler,
 		},
 		{
 			MethodName: "Explain",

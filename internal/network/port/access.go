@@ -45,6 +45,7 @@ var access = map[string]roles{
 
 	"/freshet.v1.TableService/List":    publishers,
 	"/freshet.v1.TableService/Drop":    operators,
+	"/freshet.v1.TableService/Rescue":  {trust.Operator, trust.Origin},
 	"/freshet.v1.TableService/Explain": watchers,
 
 	"/freshet.v1.OperatorService/Status":       watchers,

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,9 @@ type origin struct {
 	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
 	groups      groups
+	// rescuing has a lock for each group, with which a rescue holds publishes back between its comparison
+	// and its entry. That only spares it from comparing again: the ledger refuses a rescue that was overtaken.
+	rescuing []sync.RWMutex
 	// upgrading says that some origin node runs a release without a catalog.
 	upgrading atomic.Bool
 	// leaders passes on the calls of clients that do not find leaders themselves.
@@ -161,6 +165,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		return err
 	}
 	machines := make([]group.Machine, o.shape.Groups)
+	o.rescuing = make([]sync.RWMutex, o.shape.Groups)
 	for number := range machines {
 		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
 		o.ledgers[number].SetSampler(o.steering.sampler)

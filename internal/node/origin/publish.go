@@ -98,6 +98,8 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		}
 	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
+	o.rescuing[request.Group].RLock()
+	defer o.rescuing[request.Group].RUnlock()
 	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
 		answer := published{outcome: outcome{version, err}}
 		if err == nil {

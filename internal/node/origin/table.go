@@ -70,17 +70,9 @@ func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*fre
 		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
 	}
 	entry, err := ledger.DropEntry(time.Now(), table.ID())
-	done := make(chan outcome, 1)
-	if err == nil {
-		err = o.propose(ctx, int(request.Group), entry, func(version uint64, err error) { done <- outcome{version, err} })
-	}
 	if err != nil {
 		return nil, asStatus(err)
 	}
-	select {
-	case result := <-done:
-		return &freshetv1.DropResponse{Version: result.version}, asStatus(result.err)
-	case <-ctx.Done():
-		return nil, asStatus(ctx.Err())
-	}
+	version, err := o.proposeAndWait(ctx, int(request.Group), entry)
+	return &freshetv1.DropResponse{Version: version}, asStatus(err)
 }

@@ -69,8 +69,8 @@ var headBytes = binary.Size(head{})
 type publish struct {
 	head
 	writer, keys, importance, values []byte
-	// skipUnchanged and bulk are its Flags.
-	skipUnchanged, bulk bool
+	// skipUnchanged, bulk and rescue are its Flags.
+	skipUnchanged, bulk, rescue bool
 }
 
 func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error) {

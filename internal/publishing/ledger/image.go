@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -40,11 +41,14 @@ type summary struct {
 	History  history.History
 	NextTerm uint64             `json:",omitempty"`
 	Grids    []precision.Record `json:",omitempty"`
+	// Changes is nil in the images of earlier releases.
+	Changes *changes
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
+	frozen.Changes = new(l.changes)
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
 
@@ -90,6 +94,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.setVersion(saved.Version)
+	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.record(saved.Catalog)

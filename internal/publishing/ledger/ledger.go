@@ -57,6 +57,9 @@ type Ledger struct {
 	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
+	// changes is read off the lane by a rescue.
+	changes   changes
+	changesMu sync.Mutex
 	// grids is used in group 0 only.
 	grids   atomic.Pointer[[]precision.Record]
 	sampler *precision.Sampler
@@ -97,6 +100,7 @@ func (l *Ledger) Reset(now time.Duration) {
 		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
 	}
 	l.setVersion(0)
+	l.setChanges(changes{})
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
@@ -169,6 +173,9 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	if err := l.sortWrites(p); err != nil {
 		return 0, err
 	}
+	if p.rescue && l.changes.Written > row.Version(p.After) {
+		return 0, errOvertaken
+	}
 	next := l.version.Next(time.Unix(p.Second, 0))
 	switch version = next; {
 	case len(p.writer) == 0:
@@ -191,6 +198,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	}
 	if version == next {
 		l.issue(next)
+		l.setChanges(l.changes.afterPublish(next, p))
 		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])
@@ -208,6 +216,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 		return 0, errMalformed
 	}
 	l.issue(l.version.Next(time.Unix(p.Second, 0)))
+	l.setChanges(l.changes.afterDelete(l.version))
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)
 	}

@@ -47,6 +47,7 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	}
 	l.history.Restamped = version
 	l.issue(version)
+	l.setChanges(l.changes.afterOverride())
 	for _, held := range l.copies {
 		held.CommitOverride(version)
 	}

@@ -22,6 +22,8 @@ const (
 	SkipUnchanged Flags = 1 << iota
 	// Bulk marks an import or a first load.
 	Bulk
+	// rescue has the publish fail if a row was written after the version in its head's After; see rescue.go.
+	rescue
 )
 
 // WithFlags adds flags to an entry that PublishEntry made, and may reuse its memory.
@@ -36,7 +38,7 @@ func parseFlaggedPublish(body []byte) (publish, error) {
 	}
 	p, err := parsePublish(body[:len(body)-1])
 	flags := Flags(body[len(body)-1])
-	p.skipUnchanged, p.bulk = flags&SkipUnchanged != 0, flags&Bulk != 0
+	p.skipUnchanged, p.bulk, p.rescue = flags&SkipUnchanged != 0, flags&Bulk != 0, flags&rescue != 0
 	return p, err
 }
 

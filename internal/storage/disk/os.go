@@ -102,3 +102,26 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// ReadOnly returns a folder that must exist, and may be on a volume that cannot be written. Every change to it fails.
+func ReadOnly(path string) (FS, error) {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		err = fmt.Errorf("%s is a file: name a folder", path)
+	}
+	return readOnlyFolder{osFolder(path)}, err
+}
+
+type readOnlyFolder struct{ osFolder }
+
+func (f readOnlyFolder) Open(name string) (File, error) {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (readOnlyFolder) Create(string) (File, error) { return nil, unix.EROFS }
+func (readOnlyFolder) Rename(_, _ string) error    { return unix.EROFS }
+func (readOnlyFolder) Remove(string) error         { return unix.EROFS }

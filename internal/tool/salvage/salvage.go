@@ -11,22 +11,23 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
-	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 // pageBytes is about the size of a page of a listing.
 const pageBytes = 1 << 20
+
+var errDamaged = errors.New("a row was damaged in this machine's memory: salvage again, into a new folder")
 
 // Folders lists the rows in some stopped nodes' folders, as an origin would
 // list its own. It is a snapshot.Source, and is safe for concurrent use.
@@ -35,20 +36,20 @@ type Folders struct {
 	id      clusterid.ID
 	log     *slog.Logger
 	locks   []io.Closer
-	// best has, for each partition, the copy with the highest frontier.
-	best []Choice
+	// copies has, for each partition, the folders that hold it.
+	copies [][]held
 
 	mu sync.Mutex
 	// open holds a partition in memory while one of its tables is being listed.
 	open map[listing]*exporter.Node
 }
 
-// Choice is the copy from which a partition is taken.
-type Choice struct {
-	// Folder is nil if there is none.
-	Folder disk.FS
-	// Frontier is a version up to which the copy has every change. It may have later ones too.
-	Frontier row.Version
+// held is what a first reading found of one folder's copy of a partition.
+type held struct {
+	folder disk.FS
+	// frontier is a version up to which the copy has every change. It is zero during a first load.
+	frontier row.Version
+	position history.Position
 }
 
 type listing struct {
@@ -56,10 +57,10 @@ type listing struct {
 	partition partition.ID
 }
 
-// Open locks the folders, and reads them through to choose a copy of each partition.
-// It fails unless they are of one cluster.
+// Open locks the folders, and reads them through to find the copies of each partition.
+// It fails unless they are of one cluster, and have followed one history.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
-	f := &Folders{cluster: cluster, log: log, best: make([]Choice, cluster.Partitions), open: map[listing]*exporter.Node{}}
+	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*exporter.Node{}}
 	for _, folder := range folders {
 		if err := f.add(folder); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
@@ -68,10 +69,10 @@ func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders
 	return f, nil
 }
 
-// Missing lists the partitions of which no folder has a whole copy. They are listed as empty.
+// Missing lists the partitions of which no folder has a whole copy. They have only the rows of first loads, if any.
 func (f *Folders) Missing() (missing []int) {
-	for p, choice := range f.best {
-		if choice.Folder == nil {
+	for p, salvaged := range f.Salvage().Partitions {
+		if salvaged.Frontier() == 0 {
 			missing = append(missing, p)
 		}
 	}
@@ -115,33 +116,29 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 		return err
 	}
 	defer node.Close()
-	held, _ := node.TablesHeld()
-	for _, table := range held {
+	tables, _ := node.TablesHeld()
+	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
 			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with", table)
 		}
 	}
-	// A copy without a frontier was still on its first load, and would pass for a model with rows missing.
-	if frontier := node.Status(0).Copies[0].Frontier; frontier > f.best[p].Frontier {
-		f.best[p] = Choice{Folder: folder, Frontier: frontier}
+	rows := node.Copy(p).Partition.Rows
+	found := held{folder: folder, frontier: rows.Frontier, position: rows.History.At(rows.Ceiling())}
+	for _, earlier := range f.copies[p] {
+		if diverged(earlier.position, found.position) {
+			return fmt.Errorf("its partition %d has publishes of another history than that of %s, so their versions cannot be compared: "+
+				"salvage the two into different folders, and import both", p, earlier.folder)
+		}
 	}
+	f.copies[p] = append(f.copies[p], found)
 	return nil
 }
 
-// load returns a node that holds one partition. The caller closes it.
-func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
-	owner := disk.Identity{Cluster: f.cluster.Cluster, Partitions: f.cluster.Partitions, Groups: f.cluster.Groups}
-	node := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute}})
-	held := node.Hold(0, p)
-	if err := checkpoint.ReadPartition(folder, owner, f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
-		node.Close()
-		return nil, err
-	}
-	// A relay that was killed has its latest rows in its log. If a part of that is bad, what came before is still good.
-	if err := checkpoint.ReplayPartition(folder, p, held.Replay); err != nil {
-		f.log.Warn("passing over the rest of a log", "folder", folder, "error", err)
-	}
-	return node, nil
+// diverged reports whether two copies are known to have followed different logs.
+func diverged(a, b history.Position) bool {
+	shared := min(a.Highest, b.Highest)
+	ours, theirs := a.TermOf(shared), b.TermOf(shared)
+	return ours != theirs && ours != history.Term{} && theirs != history.Term{}
 }
 
 // Close unlocks the folders.
@@ -155,8 +152,20 @@ func (f *Folders) Close() (err error) {
 	return err
 }
 
-// Choices returns where each partition is taken from.
-func (f *Folders) Choices() []Choice { return f.best }
+// Salvage says where each partition's rows are from.
+func (f *Folders) Salvage() *snapshot.Salvage {
+	salvage := &snapshot.Salvage{ClusterID: f.id, Partitions: make([]snapshot.SalvagedPartition, len(f.copies))}
+	for p, copies := range f.copies {
+		salvaged := &salvage.Partitions[p]
+		for _, c := range copies {
+			if c.position.Highest > salvaged.Position.Highest {
+				salvaged.Position = c.position
+			}
+			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
+		}
+	}
+	return salvage
+}
 
 // Partitions is part of snapshot.Source.
 func (f *Folders) Partitions() int { return f.cluster.Partitions }
@@ -187,10 +196,10 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 		return nil, err
 	}
 	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition)}
-	if f.best[at.partition].Folder == nil {
+	if len(f.copies[at.partition]) == 0 {
 		return &freshetv1.ListResponse{}, nil
 	}
-	node, err := f.take(at)
+	node, err := f.take(at, id)
 	if err != nil {
 		return nil, err
 	}
@@ -206,6 +215,10 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 		}
 	})
 	page.Next, page.AsOf = uint64(next), uint64(frontier)
+	if node.Copy(at.partition).Damaged() {
+		node.Close()
+		return nil, errDamaged
+	}
 	if next == 0 {
 		node.Close()
 		return page, nil
@@ -217,7 +230,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 }
 
 // take returns the partition as the listing's last page left it, or else loads it.
-func (f *Folders) take(at listing) (*exporter.Node, error) {
+func (f *Folders) take(at listing, table row.Table) (*exporter.Node, error) {
 	f.mu.Lock()
 	node := f.open[at]
 	delete(f.open, at)
@@ -225,5 +238,28 @@ func (f *Folders) take(at listing) (*exporter.Node, error) {
 	if node != nil {
 		return node, nil
 	}
-	return f.load(f.best[at.partition].Folder, at.partition)
+	return f.loadMerged(at.partition, table)
+}
+
+// loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
+func (f *Folders) loadMerged(p partition.ID, table row.Table) (*exporter.Node, error) {
+	merged, err := f.load(f.copies[p][0].folder, p)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range f.copies[p][1:] {
+		node, err := f.load(other.folder, p)
+		if err == nil {
+			merge(merged.Copy(p).Partition.Rows, node.Copy(p).Partition.Rows, table)
+			if node.Copy(p).Damaged() {
+				err = errDamaged
+			}
+			node.Close()
+		}
+		if err != nil {
+			merged.Close()
+			return nil, fmt.Errorf("%s: %w", other.folder, err)
+		}
+	}
+	return merged, nil
 }

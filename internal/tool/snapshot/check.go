@@ -17,9 +17,11 @@ import (
 type contents struct {
 	sources []*source
 	// whole says that they are a snapshot that an export made.
-	whole  bool
-	tables []client.Table
-	bytes  int64
+	whole bool
+	// salvage is set instead if they were read from data folders.
+	salvage *Salvage
+	tables  []client.Table
+	bytes   int64
 }
 
 // survey reads the headers.
@@ -32,10 +34,13 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, byName, found := &contents{sources: sources, whole: manifest != nil}, map[string]client.Table{}, map[string]bool{}
+	c, byName, found := &contents{sources: sources}, map[string]client.Table{}, map[string]bool{}
+	if manifest != nil {
+		c.whole, c.salvage = manifest.Salvage == nil, manifest.Salvage
+	}
 	for _, table := range cluster {
 		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.
-		byName[table.Name], found[table.Name] = table, c.whole && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
+		byName[table.Name], found[table.Name] = table, manifest != nil && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
 	}
 	for _, s := range sources {
 		err = s.readHeader()
@@ -49,12 +54,12 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 			found[b.table.Name], c.bytes = true, c.bytes+b.weights.Bytes
 		}
 	}
-	if err := m.checkRenames(sources); err != nil {
+	if err := cmp.Or(m.checkSalvage(c), m.checkRenames(sources)); err != nil {
 		return nil, err
 	}
 	for _, table := range chosen {
 		switch {
-		case table.Retired && len(m.Tables) == 0 && len(m.Renames) == 0 && c.whole && manifest.listsAsEmpty(table.Name):
+		case table.Retired && len(m.Tables) == 0 && len(m.Renames) == 0 && manifest != nil && manifest.listsAsEmpty(table.Name):
 			// It was dropped before the export, and stays in the configuration for good.
 		case found[table.Name] && table.Retired:
 			return nil, fmt.Errorf("table %s is retired: leave it out with --table, or remove `retired` from the configuration", table.Name)

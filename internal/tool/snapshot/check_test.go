@@ -24,7 +24,9 @@ func exportOf(t *testing.T, rows int, tables ...client.Table) (path string) {
 		piece := Piece{File: pieceName(tables[i].Name, 0, 0), Table: tables[i].Name, Rows: rows}
 		page := &freshetv1.ListResponse{Ids: []uint64{7}[:rows], Versions: []uint64{1}[:rows], Values: make([]byte, rows*items.Width())}
 		manifest.Tables, manifest.Pieces = append(manifest.Tables, piece.Table), append(manifest.Pieces, piece)
-		err = disk.Replace(folder, piece.File, func(w io.Writer) error { return writePiece(w, tables[i], piece, []*freshetv1.ListResponse{page}) })
+		err = disk.Replace(folder, piece.File, func(w io.Writer) error {
+			return (Export{}).writePiece(w, tables[i], piece, []*freshetv1.ListResponse{page})
+		})
 	}
 	if err == nil {
 		err = manifest.write(folder)
@@ -117,7 +119,7 @@ func TestALayerThatIsRenamedAloneIsNotDeletedFromItsTable(t *testing.T) {
 	folder, err := disk.OS(path)
 	if err == nil {
 		manifest := Manifest{Layout: layout, Partitions: 1, Tables: []string{"tower"}, Pieces: []Piece{piece}}
-		err = errors.Join(manifest.write(folder), disk.Replace(folder, piece.File, func(w io.Writer) error { return writePiece(w, tower, piece, layers) }))
+		err = errors.Join(manifest.write(folder), disk.Replace(folder, piece.File, func(w io.Writer) error { return (Export{}).writePiece(w, tower, piece, layers) }))
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -38,6 +38,8 @@ type Export struct {
 	// FileBytes is about the size of a file. Each is gathered in memory, since its header comes first.
 	FileBytes int64
 	Progress  *Progress
+	// Salvage is set if Origin is some data folders.
+	Salvage *Salvage
 }
 
 // Run writes the files that the folder lacks, and then the manifest.
@@ -56,6 +58,11 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if file, err := e.Folder.Open(manifestName); err == nil {
 		return nil, errors.Join(fmt.Errorf("%s already holds a finished snapshot: export to a new folder", e.Folder), file.Close())
 	}
+	if e.Salvage != nil {
+		if err := e.checkEmpty(); err != nil {
+			return nil, err
+		}
+	}
 	e.Progress.begin("exporting")
 	var mu sync.Mutex
 	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
@@ -68,7 +75,10 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	}); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Layout: layout, Cluster: e.cluster(), Partitions: partitions}
+	manifest := &Manifest{Layout: layout, Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
+	if e.Salvage != nil {
+		manifest.Layout = salvageLayout
+	}
 	for _, table := range tables {
 		manifest.Tables = append(manifest.Tables, table.Name)
 		for p := range partitions {
@@ -122,6 +132,9 @@ func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
 	if err == nil && piece.Cluster != e.cluster() {
 		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
 	}
+	if err == nil && header.Metadata[salvagedKey] != "" {
+		err = errors.New("it was salvaged, and not exported")
+	}
 	if err == nil && piece.From != from { // The rows in a gap would pass for deleted.
 		err = errors.New("it does not begin where the file before it ends")
 	}
@@ -145,15 +158,18 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
 	piece.First = pages[0].AsOf
-	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error { return writePiece(w, s.table, piece, pages) })
+	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error { return e.writePiece(w, s.table, piece, pages) })
 }
 
 // writePiece puts the widest types first, which keeps every tensor aligned.
-func writePiece(w io.Writer, table client.Table, piece Piece, pages []*freshetv1.ListResponse) error {
+func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages []*freshetv1.ListResponse) error {
 	description, _ := json.Marshal(piece) // strings and integers cannot fail
 	header := safetensors.Header{Metadata: map[string]string{pieceKey: string(description)}}
 	if table.Precision != client.PrecisionExact {
 		header.Metadata[roundedKey] = "true"
+	}
+	if e.Salvage != nil {
+		header.Metadata[salvagedKey] = "true"
 	}
 	var data, values [][]byte
 	add := func(name, kind string, shape []int64, parts ...[]byte) {

@@ -34,6 +34,8 @@ type Import struct {
 	Others  Others
 	// Exact publishes weights as they are in the table's format, whatever its grid.
 	Exact bool
+	// TakeDoubtful publishes a salvaged row even if the origin's own state of it may be newer.
+	TakeDoubtful bool
 	// BytesPerSecond limits what is published, unless it is zero.
 	BytesPerSecond float64
 	Progress       *Progress
@@ -43,6 +45,10 @@ type Import struct {
 type Outcome struct {
 	Table                                    string
 	Unchanged, Changed, Added, Deleted, Kept int
+	// Salvaged says that the files were a salvage. Only then are rows left out: those that the
+	// origin has written or deleted since, and those of which it cannot tell.
+	Salvaged             bool
+	Superseded, Doubtful int
 }
 
 // importer is one run of an Import.
@@ -72,7 +78,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	run := &importer{Import: m, ids: ids}
-	if m.Open != nil {
+	if m.Open != nil && files.salvage == nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
 		run.publisher, err = m.Open(ctx)
 		if err != nil {
@@ -88,9 +94,14 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 
 func (m *importer) load(ctx context.Context, files *contents) error {
 	for _, table := range files.tables {
-		m.outcomes = append(m.outcomes, Outcome{Table: table.Name})
+		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil})
 	}
 	m.Progress.begin("importing")
+	if files.salvage != nil {
+		return files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, func(ctx context.Context, rows fileRows) error {
+			return m.rescueChunk(ctx, files.salvage, rows)
+		})
+	}
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
 		return err
 	}

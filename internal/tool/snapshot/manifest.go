@@ -15,14 +15,17 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	layout       = 1
 	suffix       = ".safetensors"
+	// A salvage has a layout of its own, so that no earlier release imports it as the whole model.
+	layout, salvageLayout = 1, 2
 
 	// The keys of an exported file's metadata.
 	pieceKey    = "freshet.piece"
 	checksumKey = "freshet.xxh3." // and a tensor's name
 	// roundedKey is present if the table's precision was not exact.
 	roundedKey = "freshet.rounded"
+	// salvagedKey is present if the rows were read from data folders.
+	salvagedKey = "freshet.salvaged"
 )
 
 // Manifest is written last, and so marks a snapshot as whole.
@@ -33,6 +36,8 @@ type Manifest struct {
 	// Tables includes those that have no rows.
 	Tables []string `json:"tables"`
 	Pieces []Piece  `json:"files"`
+	// Salvage is nil for an export.
+	Salvage *Salvage `json:"salvage,omitempty"`
 }
 
 // Piece describes one exported file, in its own metadata and in the manifest.
@@ -48,6 +53,9 @@ type Piece struct {
 	// From is where in the partition's listing it begins. Next is where that goes on, or zero if this is its last piece.
 	From uint64 `json:"from,string"`
 	Next uint64 `json:"next,string"`
+
+	// partition is worked out when a manifest is read.
+	partition int
 }
 
 func (m *Manifest) listsAsEmpty(table string) bool {
@@ -85,8 +93,11 @@ func parseManifest(text []byte) (*Manifest, error) {
 	if err := json.Unmarshal(text, m); err != nil {
 		return nil, err
 	}
-	if m.Layout != layout {
-		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d: use the release that wrote it", m.Layout, layout)
+	if m.Layout != layout && m.Layout != salvageLayout {
+		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the release that wrote it", m.Layout, layout, salvageLayout)
+	}
+	if (m.Layout == salvageLayout) != (m.Salvage != nil) || m.Salvage != nil && len(m.Salvage.Partitions) != max(m.Partitions, 1) {
+		return nil, errors.New("it does not say where each partition was salvaged from")
 	}
 	rest := m.Pieces
 	for _, table := range m.Tables {
@@ -94,6 +105,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 			if name := pieceName(table, partition, number); len(rest) == 0 || rest[0].File != name || rest[0].Table != table {
 				return nil, fmt.Errorf("it does not list %s", name)
 			}
+			rest[0].partition = partition
 			number++
 			if rest[0].Next == 0 {
 				partition, number = partition+1, 0

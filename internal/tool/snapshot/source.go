@@ -109,7 +109,7 @@ func (s *source) readHeader() error {
 	}
 	var piece Piece
 	err = json.Unmarshal([]byte(s.header.Metadata[pieceKey]), &piece)
-	piece.Cluster = ""
+	piece.Cluster, piece.partition = "", s.listed.partition
 	if err != nil || piece != *s.listed {
 		return errors.New("it is not the file that the manifest describes")
 	}

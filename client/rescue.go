@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+// Rescue offers salvaged rows to the origin, which publishes those that are newer than its own.
+// The rows may be of any groups: the request's own is ignored. It is safe to repeat.
+func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
+	table, err := o.table(ctx, request.Table)
+	if err != nil {
+		return nil, err
+	}
+	rows := batch.Batch{Table: table.id(), IDs: request.Ids, Values: request.Values, Deletes: request.Deletes}
+	if err := rows.Check(); err != nil {
+		return nil, err
+	}
+	if len(request.Versions) != rows.Len() {
+		return nil, errors.New("versions: give one for each of ids and deletes")
+	}
+	total := &freshetv1.RescueResponse{}
+	for _, part := range rows.Split(o.shape, batch.PartRows(rows.Table)) {
+		some := &freshetv1.RescueRequest{
+			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
+			Terms: request.Terms, Highest: request.Highest, TakeDoubtful: request.TakeDoubtful, DryRun: request.DryRun,
+		}
+		for _, i := range part.Rows {
+			some.Versions = append(some.Versions, request.Versions[i])
+		}
+		counts, err := leader.Ask(ctx, o.leaders, part.Group, freshetv1.TableServiceClient.Rescue, some)
+		if err != nil {
+			return nil, fmt.Errorf("rescue rows of %s: %w", request.Table, err)
+		}
+		total.Unchanged += counts.Unchanged
+		total.Changed += counts.Changed
+		total.Added += counts.Added
+		total.Deleted += counts.Deleted
+		total.Superseded += counts.Superseded
+		total.Doubtful += counts.Doubtful
+	}
+	return total, nil
+}

@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// Rescue is part of the TableService. See ledger/rescue.go for the rule.
+func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
+	salvaged, err := o.salvagedRows(ctx, request)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	response, err := o.rescue(ctx, request, salvaged)
+	return response, asStatus(err)
+}
+
+func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequest) (batch.Batch, error) {
+	b, err := o.batch(ctx, &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes})
+	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
+		return b, err
+	}
+	if len(request.Versions) != b.Len() {
+		return b, errors.New("versions: give one for each of ids and deletes")
+	}
+	_, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, b, o.shape, int(request.Group)) // only for its checks
+	return b, err
+}
+
+func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, error) {
+	number := int(request.Group)
+	if err := o.awaitLogged(ctx, number, request.Table); err != nil {
+		return nil, err
+	}
+	if request.DryRun {
+		view, err := o.confirmedView(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		response, _, err := chooseLost(view, request, salvaged)
+		return response, err
+	}
+
+	o.rescuing[number].Lock()
+	defer o.rescuing[number].Unlock()
+	// Once an empty entry has been applied, so have all the publishes that were proposed before the lock.
+	view := o.ledgers[number].View()
+	entry, err := ledger.OpenEntry(time.Now(), ledger.Stamp{})
+	if err != nil {
+		return nil, err
+	}
+	judgedAt, err := o.proposeAndWait(ctx, number, entry)
+	if err != nil {
+		return nil, err
+	}
+	response, lost, err := chooseLost(view, request, salvaged)
+	if err != nil || lost.Len() == 0 {
+		return response, err
+	}
+	entry, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
+	if err == nil {
+		_, err = o.proposeAndWait(ctx, number, ledger.AsRescue(entry, row.Version(judgedAt)))
+	}
+	return response, err
+}
+
+// chooseLost judges the salvaged rows, and returns their counts and those to publish.
+func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, batch.Batch, error) {
+	rows := make([]row.Row, salvaged.Len())
+	for i := range rows {
+		rows[i] = row.Row{Key: salvaged.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i]), Value: salvaged.Value(i)}
+	}
+	from := history.Position{Highest: row.Version(request.Highest)}
+	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
+		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
+	}
+	judgements, ok := view.Judge(salvaged.Table, rows, from)
+	response, lost := &freshetv1.RescueResponse{}, batch.Batch{Table: salvaged.Table}
+	if !ok {
+		return nil, lost, group.ErrNotLeader
+	}
+	for i, judged := range judgements {
+		switch {
+		case judged.Verdict == ledger.Same:
+			response.Unchanged++
+		case judged.Verdict == ledger.Superseded:
+			response.Superseded++
+		case judged.Verdict == ledger.Doubtful && !request.TakeDoubtful:
+			response.Doubtful++
+		case rows[i].Deleted():
+			lost.Deletes = append(lost.Deletes, salvaged.ID(i))
+			response.Deleted++
+		default:
+			lost.IDs, lost.Values = append(lost.IDs, salvaged.IDs[i]), append(lost.Values, salvaged.Value(i)...)
+			if judged.Exists {
+				response.Changed++
+			} else {
+				response.Added++
+			}
+		}
+	}
+	return response, lost, nil
+}
+
+// proposeAndWait returns the version that an entry was given.
+func (o *origin) proposeAndWait(ctx context.Context, number int, entry []byte) (uint64, error) {
+	done := make(chan outcome, 1)
+	if err := o.propose(ctx, number, entry, func(version uint64, err error) { done <- outcome{version, err} }); err != nil {
+		return 0, err
+	}
+	select {
+	case result := <-done:
+		return result.version, result.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}

@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// A rescue brings back rows that were salvaged from a history which this group has lost. It must not
+// undo anything that the group has published since, and versions alone cannot tell: two histories
+// issue the same ones, and an override raises every row above them all.
+//
+// So each row is judged from the fork, the last version that both histories share. If the group has
+// not touched a row since the fork, then a salvaged state from after the fork is the newer one, whatever
+// the clocks said. If the group cannot prove which is newer, the row is in doubt, and the operator chooses.
+//
+// The leader judges, and then proposes a publish that fails if any row was written in between.
+
+// Verdict says how a salvaged row compares with the group's.
+type Verdict int
+
+const (
+	// Same: the group has those very bytes.
+	Same Verdict = iota
+	// Lost: the salvaged row is newer than what the group has.
+	Lost
+	// Superseded: the group has written or deleted the row since.
+	Superseded
+	// Doubtful: both histories may have changed the row after the fork, and the salvaged change may be the later.
+	Doubtful
+)
+
+// Judgement is a verdict, and whether the group has a value for the row.
+type Judgement struct {
+	Verdict Verdict
+	Exists  bool
+}
+
+// errOvertaken has the caller judge again.
+var errOvertaken = fmt.Errorf("rows were published after the salvaged ones were compared: %w", group.ErrBusy)
+
+// maxRescueSpans bounds changes.Rescues. Past it the oldest two are joined, which only puts more rows in doubt.
+const maxRescueSpans = 256
+
+// changes is what a group remembers of its writes, beyond the versions in its rows.
+// It is a value: Rescues is replaced, and never edited.
+type changes struct {
+	// Written is the last version that wrote or deleted a row, and Deleted the last that deleted one.
+	Written, Deleted row.Version
+	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
+	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
+	// Rescues covers the versions that rescues gave. Such a version says when a row came back, and not how new it is.
+	Rescues []versionSpan `json:",omitempty"`
+}
+
+type versionSpan struct{ First, Last row.Version }
+
+// unknownChanges assumes the worst of an image from a release that did not record them.
+func unknownChanges(version row.Version) changes {
+	return changes{Written: version, Deleted: version, WrittenBeforeOverride: version, DeletedBeforeOverride: version}
+}
+
+func (c changes) afterPublish(version row.Version, p publish) changes {
+	if p.rescue {
+		c.Rescues = slices.Clone(c.Rescues)
+		if last := len(c.Rescues) - 1; last >= 0 && c.Rescues[last].Last == c.Written {
+			c.Rescues[last].Last = version
+		} else {
+			c.Rescues = append(c.Rescues, versionSpan{version, version})
+		}
+		if len(c.Rescues) > maxRescueSpans {
+			c.Rescues[1].First = c.Rescues[0].First
+			c.Rescues = c.Rescues[1:]
+		}
+	}
+	if p.Deletes > 0 {
+		return c.afterDelete(version)
+	}
+	if p.Writes > 0 {
+		c.Written = version
+	}
+	return c
+}
+
+func (c changes) afterDelete(version row.Version) changes {
+	c.Written, c.Deleted = version, version
+	return c
+}
+
+func (c changes) afterOverride() changes {
+	c.WrittenBeforeOverride, c.DeletedBeforeOverride = c.Written, c.Deleted
+	return c
+}
+
+func (c changes) cameFromRescue(version row.Version) bool {
+	return slices.ContainsFunc(c.Rescues, func(s versionSpan) bool { return s.First <= version && version <= s.Last })
+}
+
+func (l *Ledger) currentChanges() changes {
+	l.changesMu.Lock()
+	defer l.changesMu.Unlock()
+	return l.changes
+}
+
+// setChanges must come before the copies change, so that a reader of both never underestimates a row's last change.
+func (l *Ledger) setChanges(c changes) {
+	l.changesMu.Lock()
+	defer l.changesMu.Unlock()
+	l.changes = c
+}
+
+// afterAt is where head.After lies in an entry.
+const afterAt = 1 + 3*8
+
+// AsRescue turns an unstamped entry that PublishEntry made into one that takes effect
+// only if the group has written no row after the version judgedAt. It may reuse the entry's memory.
+func AsRescue(entry []byte, judgedAt row.Version) []byte {
+	binary.LittleEndian.PutUint64(entry[afterAt:], uint64(judgedAt))
+	return WithFlags(entry, Bulk|rescue)
+}
+
+// Judge compares salvaged rows with the group's. The salvage's position is zero if it is of another cluster.
+// It reports false in the same cases as Read.
+func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) ([]Judgement, bool) {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	judgements, forks := make([]Judgement, len(salvaged)), map[int]row.Version{}
+	for n, r := range salvaged {
+		i, ok := l.copyOf(partition.Of(r.Key, l.shape.Partitions))
+		if !ok || v.incarnation != l.incarnation {
+			return nil, false
+		}
+		held := l.copies[i]
+		held.RLock()
+		rows := held.Partition.Rows
+		if _, known := forks[i]; !known {
+			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
+		}
+		judgements[n] = l.currentChanges().judge(rows, table, r, forks[i])
+		held.RUnlock()
+		if held.Damaged() {
+			return nil, false
+		}
+	}
+	return judgements, true
+}
+
+func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork row.Version) Judgement {
+	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
+	judgement := Judgement{Verdict: Doubtful, Exists: value != nil}
+	switch {
+	case bytes.Equal(value, salvaged.Value):
+		judgement.Verdict = Same
+	case changed <= fork && changed < salvaged.Version:
+		judgement.Verdict = Lost
+	case salvaged.Version <= fork, exact && changed > salvaged.Version:
+		judgement.Verdict = Superseded
+	}
+	return judgement
+}
+
+// lastChange returns a row's value, and the version at which it was last written or deleted.
+// Unless that is exact, the change may be older, or there may have been none.
+func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) (value []byte, version row.Version, exact bool) {
+	forgotten := min(rows.Horizon, c.Deleted) // the last delete that may have left no tombstone
+	if rows.Horizon == rows.Restamped {
+		forgotten = min(rows.Horizon, c.DeletedBeforeOverride)
+	}
+	if table == nil {
+		return nil, forgotten, false
+	}
+	slot, present := table.Find(key)
+	if !present {
+		rows.Get(table, key) // which notices a row that a flipped bit has hidden
+		return nil, max(forgotten, table.Dropped), table.Dropped >= forgotten
+	}
+	stored := rows.Read(table, slot)
+	if !stored.Deleted() && stored.Version == rows.Restamped {
+		return stored.Value, c.WrittenBeforeOverride, false
+	}
+	return stored.Value, stored.Version, !c.cameFromRescue(stored.Version)
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+func (f fixture) mustApply(entry []byte, err error) row.Version {
+	f.t.Helper()
+	var version uint64
+	if err == nil {
+		version, err = f.Apply(0, entry)
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return row.Version(version)
+}
+
+// changeOfRow writes a value to a row, or deletes it if the value is zero.
+func changeOfRow(wall time.Time, id uint64, value byte) ([]byte, error) {
+	b := batch.Batch{Table: table, IDs: []uint64{id}, Values: []byte{value, 0, 0, 0}}
+	if value == 0 {
+		b = batch.Batch{Table: table, Deletes: []uint64{id}}
+	}
+	return PublishEntry(wall, Stamp{}, b, shape, 0)
+}
+
+func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
+	const id, other, salvagedValue = 1, 2, 99
+	lostAt := noon.Add(time.Minute)
+	before, after := lostAt.Add(-time.Second), lostAt.Add(time.Second)
+	write := func(wall time.Time, id uint64, value byte) func(fixture) {
+		return func(f fixture) { f.mustApply(changeOfRow(wall, id, value)) }
+	}
+	override := func(f fixture) { f.mustApply(OverrideEntry(after, 7, 0), nil) }
+	dropTombstones := func(f fixture) {
+		for _, held := range f.copies {
+			held.Partition.DropTombstones(held.Partition.Rows.Table(table), row.Range{}, f.version)
+		}
+	}
+	reload := func(f fixture) {
+		var image bytes.Buffer
+		if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	rescue := func(f fixture) {
+		entry, err := changeOfRow(after, id, 5)
+		f.mustApply(AsRescue(entry, f.version), err)
+	}
+	type steps = []func(fixture)
+	for name, c := range map[string]struct {
+		shared, since steps
+		// old says that the salvaged row is from before the fork.
+		old  bool
+		want Verdict
+	}{
+		"only the lost history has the row":              {want: Lost},
+		"the group has an older value":                   {shared: steps{write(noon, id, 1)}, want: Lost},
+		"the group has the same value":                   {shared: steps{write(noon, id, salvagedValue)}, want: Same},
+		"an override has raised the older value":         {shared: steps{write(noon, id, 1)}, since: steps{override, write(after, other, 1), reload}, want: Lost},
+		"another row was deleted after an override":      {since: steps{override, write(after, other, 0)}, want: Lost},
+		"the region had a backlog":                       {shared: steps{write(noon, id, 1)}, old: true, want: Superseded},
+		"the region had a backlog, and then an override": {shared: steps{write(noon, id, 1)}, since: steps{override}, old: true, want: Superseded},
+		"the region lacks a delete that is long past":    {shared: steps{write(noon, id, 0), dropTombstones}, old: true, want: Superseded},
+		"written since":                                  {since: steps{write(after, id, 1)}, want: Superseded},
+		"deleted since":                                  {since: steps{write(after, id, 0)}, want: Superseded},
+		"dropped since":                                  {since: steps{func(f fixture) { f.mustApply(DropEntry(after, table)) }}, want: Superseded},
+		"written after an override":                      {since: steps{override, write(before, id, 1)}, want: Superseded},
+		"written since, by a slow clock":                 {since: steps{write(before, id, 1)}, want: Doubtful},
+		"written since, and then an override":            {since: steps{write(after, id, 1), override, reload}, want: Doubtful},
+		"deleted since, and the tombstone is gone":       {since: steps{write(after, id, 0), dropTombstones}, want: Doubtful},
+		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
+		"written after another salvage":                  {since: steps{rescue, write(after, id, 1)}, want: Superseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustApply(TermEntry(3), nil)
+			first := f.mustApply(changeOfRow(noon, id+100, 1))
+			for _, step := range c.shared {
+				step(f)
+			}
+			salvaged := row.Row{Key: table.Key(id), Version: f.version.Next(lostAt), Value: []byte{salvagedValue, 0, 0, 0}}
+			lost := history.Position{History: f.history, Highest: salvaged.Version}
+			if c.old {
+				salvaged.Version = first
+			}
+			f.mustApply(TermEntry(5), nil)
+			f.mustApply(OpenEntry(noon, Stamp{}))
+			for _, step := range c.since {
+				step(f)
+			}
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
+				t.Errorf("got %v, %v, want %v", got, ok, c.want)
+			}
+		})
+	}
+}
+
+func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
+	f := newFixture(t)
+	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
+	newer := f.mustApply(changeOfRow(noon, 1, 2))
+	entry, _ := changeOfRow(noon, 1, 1)
+	if _, err := f.Apply(0, AsRescue(entry, judgedAt)); !errors.Is(err, errOvertaken) {
+		t.Errorf("got %v", err)
+	}
+	f.expect(2, uint64(newer))
+}

@@ -1,0 +1,29 @@
+package salvage
+
+import (
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// load returns a node that holds a folder's copy of one partition. The caller closes it.
+// The error is fs.ErrNotExist if the folder has no such copy.
+func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
+	owner := disk.Identity{Cluster: f.cluster.Cluster, Partitions: f.cluster.Partitions, Groups: f.cluster.Groups}
+	node := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute}})
+	held := node.Hold(0, p)
+	if err := checkpoint.ReadPartition(folder, owner, f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
+		node.Close()
+		return nil, err
+	}
+	// A relay that was killed has its latest rows in its log. If a part of that is bad, what came before is still good.
+	if err := checkpoint.ReplayPartition(folder, p, held.Replay); err != nil {
+		f.log.Warn("passing over the rest of a log", "folder", folder, "error", err)
+	}
+	return node, nil
+}

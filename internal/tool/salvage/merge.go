@@ -1,0 +1,36 @@
+package salvage
+
+import (
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// merge leaves in into the newer state of each row of one table. Both sets must have followed one history.
+//
+// A frontier cannot choose between two copies: on a full link it stands still while rows arrive. And a
+// row that one copy lacks may have been deleted, if that copy has dropped the tombstones up to the row's version.
+func merge(into, from *rowset.Set, id row.Table) {
+	ours, theirs := into.Table(id), from.Table(id)
+	into.RaiseCeiling(from.Ceiling())
+	for slot := range ours.Scan(row.Range{}.Keys()) {
+		r := into.Read(ours, slot)
+		if into.Damaged() {
+			return
+		}
+		if _, present := theirs.Find(r.Key); !present && r.Version <= max(from.Horizon, theirs.Dropped) {
+			ours.Remove(slot)
+		}
+	}
+	for slot := range theirs.Scan(row.Range{}.Keys()) {
+		r := from.Read(theirs, slot)
+		own, present := ours.Find(r.Key)
+		switch {
+		case present && r.Version > ours.Row(own).Version:
+			ours.Set(own, r.Version, r.Value)
+		case !present && r.Version > max(into.Horizon, ours.Dropped):
+			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
+		}
+	}
+	into.Advance(max(into.Frontier, from.Frontier))
+	into.Horizon, ours.Dropped = max(into.Horizon, from.Horizon), max(ours.Dropped, theirs.Dropped)
+}

@@ -1,0 +1,64 @@
+package salvage
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+var table = row.NewTable("items", row.FP16, 2)
+
+// copyOf returns a set that has every change up to its frontier, some later ones, and no tombstone up to its horizon.
+// It raises newest to what that set knows of each key.
+func copyOf(random *rand.Rand, changes []row.Row, newest map[row.Key]row.Row) *rowset.Set {
+	set := rowset.New()
+	set.Advance(row.Version(random.IntN(len(changes))))
+	set.Horizon = row.Version(random.IntN(int(set.Frontier) + 1))
+	held := map[row.Key]row.Row{}
+	for _, change := range changes {
+		if change.Version <= set.Frontier || random.IntN(3) == 0 {
+			held[change.Key] = change
+		}
+	}
+	for key, r := range held {
+		if r.Version > newest[key].Version {
+			newest[key] = r
+		}
+		if !r.Deleted() || r.Version > set.Horizon {
+			set.RaiseCeiling(r.Version)
+			set.Table(table).Set(set.Table(table).Insert(key), r.Version, r.Value)
+		}
+	}
+	return set
+}
+
+func TestMergedCopiesHaveTheNewestStateThatAnyKnows(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		changes := make([]row.Row, 60)
+		for i := range changes {
+			changes[i] = row.Row{Key: table.Key(random.Uint64N(20)), Version: row.Version(i + 1)}
+			if random.IntN(3) > 0 {
+				changes[i].Value = []byte{byte(i), 0, 0, 0}
+			}
+		}
+		newest := map[row.Key]row.Row{}
+		merged := copyOf(random, changes, newest)
+		for range 2 {
+			other := copyOf(random, changes, newest)
+			merge(merged, other, table)
+			other.Close()
+		}
+		got, want := map[row.Key]string{}, map[row.Key]string{}
+		for key, r := range newest {
+			got[key], want[key] = string(merged.Get(merged.Existing(table), key).Value), string(r.Value)
+		}
+		if !maps.Equal(got, want) || merged.Damaged() {
+			t.Fatalf("seed %d: got %x, want %x", seed, got, want)
+		}
+		merged.Close()
+	}
+}

@@ -1,0 +1,127 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
+)
+
+// Salvage marks a snapshot that was read from data folders. Unlike an export it is not the
+// whole model at any time, so a row that it lacks is never deleted, and one that it has may be old.
+type Salvage struct {
+	ClusterID  clusterid.ID        `json:"cluster_id"`
+	Partitions []SalvagedPartition `json:"partitions"`
+}
+
+// SalvagedPartition says where one partition's rows came from.
+type SalvagedPartition struct {
+	// Position is that of the copy which had got furthest. The others followed the same history.
+	Position history.Position `json:"position"`
+	Copies   []SalvagedCopy   `json:"copies"`
+}
+
+// SalvagedCopy is one folder's copy of a partition.
+type SalvagedCopy struct {
+	Folder string `json:"folder"`
+	// Frontier is a version up to which the copy has every change.
+	Frontier row.Version `json:"frontier"`
+}
+
+// Frontier returns a version up to which the partition has every change. It is zero if no copy was whole.
+func (p SalvagedPartition) Frontier() (frontier row.Version) {
+	for _, held := range p.Copies {
+		frontier = max(frontier, held.Frontier)
+	}
+	return frontier
+}
+
+// checkEmpty keeps a salvage from going on from files that were read from other folders, or exported.
+func (e Export) checkEmpty() error {
+	names, err := e.Folder.List()
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) }) {
+		return fmt.Errorf("%s has files of an unfinished snapshot, and a salvage cannot go on from those: give a new folder", e.Folder)
+	}
+	return err
+}
+
+// checkSalvage refuses whatever would have salvaged rows taken for the whole model, or for the newest.
+func (m Import) checkSalvage(files *contents) error {
+	if files.salvage == nil {
+		for _, s := range files.sources {
+			if s.header.Metadata[salvagedKey] != "" {
+				return fmt.Errorf("%s was salvaged, and may be older than the origin's rows: import the salvage's folder, and choose tables with --table", s.path)
+			}
+		}
+		return nil
+	}
+	if m.Others == Delete {
+		return errors.New("--others delete: a salvage lacks rows that had not reached its folders, so importing one deletes nothing")
+	}
+	if len(m.Renames) > 0 {
+		return errors.New("--rename: a salvage can be merged only into the tables that it was read from")
+	}
+	return nil
+}
+
+// rescueChunk has the origin take those rows of a salvage that are newer than its own.
+func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileRows) error {
+	versions, err := rows.readVersions()
+	if err != nil {
+		return err
+	}
+	request := &freshetv1.RescueRequest{
+		Table: rows.table.Name, Ids: rows.IDs, Versions: versions, Values: rows.Values, TakeDoubtful: m.TakeDoubtful, DryRun: m.Open == nil,
+	}
+	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
+		position := salvage.Partitions[rows.source.listed.partition].Position
+		request.Highest = uint64(position.Highest)
+		for _, term := range position.Terms {
+			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
+		}
+	}
+	counts, err := patiently(ctx, m.Origin.Rescue, request)
+	if err != nil {
+		return err
+	}
+	m.count(rows.table, func(o *Outcome) {
+		o.Unchanged += int(counts.Unchanged)
+		o.Changed += int(counts.Changed)
+		o.Added += int(counts.Added)
+		o.Superseded += int(counts.Superseded)
+		o.Doubtful += int(counts.Doubtful)
+	})
+	published := int(counts.Changed+counts.Added) * (8 + len(rows.Values)/len(rows.IDs))
+	if !request.DryRun && !clock.Sleep(ctx, m.pause(published)) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (c chunk) readVersions() ([]uint64, error) {
+	name, tensors := c.table.Name+".versions", c.source.header.Tensors
+	at := slices.IndexFunc(tensors, func(tensor safetensors.Tensor) bool { return tensor.Name == name && tensor.Bytes == 8*c.rows })
+	if at < 0 {
+		return nil, fmt.Errorf("it has no %s for its rows: salvage again", name)
+	}
+	file, err := c.source.open()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	packed, versions := make([]byte, 8*c.count), make([]uint64, c.count)
+	if _, err := file.ReadAt(packed, tensors[at].Offset+8*c.first); err != nil {
+		return nil, err
+	}
+	_, err = binary.Decode(packed, binary.LittleEndian, versions)
+	return versions, err
+}
