@@ -1,19 +1,17 @@
 package ledger
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // publish.proto: once OpenWriter has answered, nothing from an earlier epoch of that writer can be published.
 // A client of PublishToGroup that is told "was never opened" may well open its epoch in that group again.
 func TestForgettingAWriterDoesNotLetItsOldEpochBeOpenedAgain(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	f := newFixture(t)
 	f.apply(stamp(5, 0), 0, nil)
 	f.apply(stamp(5, 1), 1, nil)
@@ -37,3 +35,18 @@ func TestForgettingAWriterDoesNotLetItsOldEpochBeOpenedAgain(t *testing.T) {
 }
 
 var forgottenFenceOtherRow = batch.Batch{Table: table, Deletes: []uint64{2}}
+
+func TestAForgottenFenceOutlivesACheckpoint(t *testing.T) {
+	f := newFixture(t)
+	f.apply(stamp(6, 0), 0, nil)
+	for i := range uint64(maxUnused) {
+		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 7 + i}, 0, nil)
+	}
+	var image bytes.Buffer
+	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+		t.Fatal(err)
+	}
+	f.apply(stamp(5, 0), 0, ErrFenced)
+	f.apply(stamp(6, 0), 0, ErrFenced)
+	f.apply(stamp(7+maxUnused, 0), 0, nil)
+}

@@ -41,6 +41,8 @@ type summary struct {
 	History  history.History
 	NextTerm uint64             `json:",omitempty"`
 	Grids    []precision.Record `json:",omitempty"`
+	// ForgottenEpoch is writers.forgottenEpoch.
+	ForgottenEpoch uint64 `json:",omitempty"`
 	// Changes is nil in the images of earlier releases.
 	Changes *changes
 }
@@ -48,6 +50,7 @@ type summary struct {
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
+	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes = new(l.changes)
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
@@ -97,6 +100,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
+	l.writers.forgottenEpoch = saved.ForgottenEpoch
 	l.record(saved.Catalog)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {

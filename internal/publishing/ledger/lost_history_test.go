@@ -229,9 +229,6 @@ func TestAnEntryThatHasFlippedInMemoryIsNotStored(t *testing.T) {
 
 // writers.go says that "forgetting can never undo a fence". The open is one that was held up, or is repeated.
 func TestForgettingAWriterUndoesNoFence(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, others := range map[string]int{"control": maxPublishers - 1, "forgotten": maxPublishers} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -10,8 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// A group's memory of writers is bounded. One that is forgotten is refused until it is
-// opened again, so forgetting can never undo a fence, but it does stop a trainer. Writers
+// A group's memory of writers is bounded. One that is forgotten is refused until it is opened in an epoch
+// above any that was forgotten, so forgetting can never undo a fence, but it does stop a trainer. Writers
 // that have published are therefore kept apart from those that were only opened, and a
 // newcomer pushes out only the least recently active of its own kind. No number of opens
 // can then stop a trainer that is at work.
@@ -57,6 +57,8 @@ type receipt struct {
 type writers struct {
 	byName             map[string]*writer
 	publishers, unused list.List
+	// forgottenEpoch is the highest epoch of any writer that was pushed out.
+	forgottenEpoch uint64
 }
 
 // newWriters returns the writers that were saved, which must be in order of activity.
@@ -82,7 +84,9 @@ func (ws *writers) remember(w *writer) {
 	}
 	queue, limit := ws.queueOf(w)
 	if queue.Len() == limit {
-		ws.forget(queue.Front().Value.(*writer))
+		oldest := queue.Front().Value.(*writer)
+		ws.forgottenEpoch = max(ws.forgottenEpoch, oldest.Epoch)
+		ws.forget(oldest)
 	}
 	w.place = queue.PushBack(w)
 	ws.byName[string(w.Name)] = w
@@ -98,6 +102,9 @@ func (ws *writers) open(p publish, version row.Version) error {
 	w := ws.byName[string(p.writer)]
 	if w != nil && w.fences(p) {
 		return w.fenced(p)
+	}
+	if w == nil && p.Epoch <= ws.forgottenEpoch {
+		return fmt.Errorf("stamp.epoch: %w, or may have been: the group has forgotten writers of epochs up to %d: call OpenWriter for a new one", ErrFenced, ws.forgottenEpoch)
 	}
 	if w == nil || w.Epoch < p.Epoch {
 		ws.remember(&writer{Name: slices.Clone(p.writer), Epoch: p.Epoch, Active: version})
