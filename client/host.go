@@ -130,6 +130,7 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 		return nil, nil, err
 	}
 	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
+	sent := time.Now()
 	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request)
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
@@ -140,6 +141,9 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	})
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
+	}
+	if err := expiryOf(sent, page.GoodFor).check(h.Name()); err != nil {
+		return nil, nil, err
 	}
 	return rows, page.NextPageToken, nil
 }
@@ -172,6 +176,7 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 }
 
 func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids []uint64) (*Rows, error) {
+	sent := time.Now()
 	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids})
 	if err != nil {
 		return nil, hostError(connection, err)
@@ -179,6 +184,10 @@ func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids [
 	rows, err := parseRows(table, ids, answer)
 	if err != nil {
 		return nil, hostError(connection, err)
+	}
+	rows.expiry = expiryOf(sent, answer.GoodFor)
+	if err := rows.expiry.check(answer.Host); err != nil {
+		return nil, err
 	}
 	return rows, nil
 }

@@ -34,6 +34,8 @@ type lookup struct {
 	waiting    []*request
 	finished   chan *request
 	failures   []error
+	// answered is the requests whose rows were taken.
+	answered []*request
 	// unreachable is the hosts whose connection was down.
 	unreachable []*server
 }
@@ -46,6 +48,8 @@ type request struct {
 	hedged    bool // the rows have been passed on passed on to other hosts
 	// unplaced is the positions for which there was no other host at the time.
 	unplaced []int
+	// taken is the positions that were filled from its answer.
+	taken []int
 
 	answer *Rows
 	err    error
@@ -80,6 +84,7 @@ func (l *lookup) run(ctx context.Context) error {
 			}
 		}
 	}
+	l.forgetExpired()
 	if l.unanswered == 0 {
 		return nil
 	}
@@ -200,10 +205,29 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}
+	r.taken = make([]int, 0, len(r.positions))
 	for j, i := range r.positions {
 		if l.rows.Hosts[i] == "" {
 			l.rows.take(i, r.answer, j)
 			l.unanswered--
+			r.taken = append(r.taken, i)
+		}
+	}
+	l.answered = append(l.answered, r)
+}
+
+// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others.
+func (l *lookup) forgetExpired() {
+	for _, r := range l.answered {
+		if len(r.taken) == 0 {
+			continue
+		}
+		if err := r.answer.expiry.check(r.answer.Hosts[0]); err != nil {
+			l.failures = append(l.failures, err)
+			for _, i := range r.taken {
+				l.rows.forget(i)
+			}
+			l.unanswered += len(r.taken)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type Rows struct {
 	Hosts []string
 
 	layers [][]byte
+	// expiry is set in the answer of a single host.
+	expiry expiry
 }
 
 func newRows(table Table, ids []uint64) *Rows {
@@ -61,6 +63,16 @@ func (r *Rows) take(i int, other *Rows, j int) {
 		r.layers[i] = other.layers[j]
 	} else {
 		copy(r.Values[i*width:], other.Value(j))
+	}
+}
+
+// forget makes the i-th row one that no host answered for.
+func (r *Rows) forget(i int) {
+	r.Versions[i], r.Found[i], r.Hosts[i] = 0, false, ""
+	if width := r.Table.Width(); width == 0 {
+		r.layers[i] = nil
+	} else {
+		clear(r.Values[i*width:][:width])
 	}
 }
 

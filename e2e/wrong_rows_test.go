@@ -64,9 +64,6 @@ func TestMembersThatDifferFeedNoRowThatWasNeverPublished(t *testing.T) {
 
 // The host is within the bound when it reads the row. Its answer is then held up, as by a pause or by retransmissions.
 func TestAClientTakesNoAnswerThatHasPassedTheBoundOnItsWay(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	const bound = 10 * time.Second
 	plan := smallest()
 	plan.Cuttable = true

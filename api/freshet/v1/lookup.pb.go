@@ -88,7 +88,10 @@ type LookupResponse struct {
 	// For dense layers only: the bytes that each takes in values.
 	Lengths []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// The name of the host that answered.
-	Host          string `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	// How long the answer stays within the staleness bound. Count it from before the
+	// request was sent, and take a later answer for a refusal. Absent if the bound is off.
+	GoodFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +159,13 @@ func (x *LookupResponse) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *LookupResponse) GetGoodFor() *durationpb.Duration {
+	if x != nil {
+		return x.GoodFor
+	}
+	return nil
 }
 
 type ScanRequest struct {
@@ -249,6 +259,8 @@ type ScanResponse struct {
 	Lengths []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// As in LookupResponse.
+	GoodFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +326,13 @@ func (x *ScanResponse) GetLengths() []uint32 {
 func (x *ScanResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetGoodFor() *durationpb.Duration {
+	if x != nil {
+		return x.GoodFor
 	}
 	return nil
 }
@@ -399,26 +418,28 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"7\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\x88\x01\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xbe\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
 	"\x05found\x18\x03 \x03(\bR\x05found\x12\x18\n" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\tR\x04host\"\x89\x01\n" +
+	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
+	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\"\x89\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"\x96\x01\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\xcc\x01\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x06R\bversions\x12\x18\n" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12&\n" +
-	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\"\x81\x01\n" +
+	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x124\n" +
+	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\"\x81\x01\n" +
 	"\bNotReady\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
@@ -450,16 +471,18 @@ var file_freshet_v1_lookup_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
 }
 var file_freshet_v1_lookup_proto_depIdxs = []int32{
-	5, // 0: freshet.v1.NotReady.age:type_name -> google.protobuf.Duration
-	0, // 1: freshet.v1.LookupService.Lookup:input_type -> freshet.v1.LookupRequest
-	2, // 2: freshet.v1.LookupService.Scan:input_type -> freshet.v1.ScanRequest
-	1, // 3: freshet.v1.LookupService.Lookup:output_type -> freshet.v1.LookupResponse
-	3, // 4: freshet.v1.LookupService.Scan:output_type -> freshet.v1.ScanResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: freshet.v1.LookupResponse.good_for:type_name -> google.protobuf.Duration
+	5, // 1: freshet.v1.ScanResponse.good_for:type_name -> google.protobuf.Duration
+	5, // 2: freshet.v1.NotReady.age:type_name -> google.protobuf.Duration
+	0, // 3: freshet.v1.LookupService.Lookup:input_type -> freshet.v1.LookupRequest
+	2, // 4: freshet.v1.LookupService.Scan:input_type -> freshet.v1.ScanRequest
+	1, // 5: freshet.v1.LookupService.Lookup:output_type -> freshet.v1.LookupResponse
+	3, // 6: freshet.v1.LookupService.Scan:output_type -> freshet.v1.ScanResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_lookup_proto_init() }

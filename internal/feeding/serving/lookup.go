@@ -28,6 +28,8 @@ type Reader struct {
 	views  []view
 	// byRow points into views.
 	byRow []*view
+	// expiry is that of the last lookup.
+	expiry time.Duration
 }
 
 type view struct {
@@ -44,6 +46,7 @@ func (n *Node) NewReader() *Reader {
 // that call. A row that does not exist has a nil value, and still a version.
 // If the error is not nil it is a *NotReady, and what was found must not be served.
 func (r *Reader) Lookup(now func() time.Duration, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+	r.expiry = NoExpiry
 	for first := 0; first < len(keys); first += lockedRows {
 		if err := r.lookUpSome(now, id, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
 			return err
@@ -51,6 +54,9 @@ func (r *Reader) Lookup(now func() time.Duration, id row.Table, keys []row.Key, 
 	}
 	return nil
 }
+
+// Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.
+func (r *Reader) Expiry() time.Duration { return r.expiry }
 
 func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
 	defer r.reset()
@@ -65,6 +71,7 @@ func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.K
 		if err := r.views[p].copy.ready(afterwards); err != nil {
 			return err
 		}
+		r.expiry = min(r.expiry, r.views[p].copy.expiry())
 	}
 	return nil
 }
@@ -141,10 +148,10 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 }
 
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a
-// key on. If there are more it returns where to go on. It is not counted as reads.
-func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, err error) {
+// key on. If there are more it returns where to go on. It is not counted as reads. The expiry is as for [Reader.Expiry].
+func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, expiry time.Duration, err error) {
 	c.RLock()
 	defer c.RUnlock()
 	next, more = c.ScanRows(id, from, last, limit, found)
-	return next, more, c.ready(now())
+	return next, more, c.expiry(), c.ready(now())
 }

@@ -2,6 +2,7 @@ package serving
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
@@ -138,6 +139,19 @@ func (c *Copy) ready(now time.Duration) error {
 		return nil
 	}
 	return &NotReady{Partition: c.ID, Reason: state, Age: c.Age(now)}
+}
+
+// NoExpiry is the expiry of an answer while the bound is off.
+const NoExpiry = time.Duration(math.MaxInt64)
+
+// expiry returns when what a ready copy holds now may pass the bound. It leaves 0.4% of the bound
+// for the drift of the clocks that measure the frontier's age, and of the client's.
+func (c *Copy) expiry() time.Duration {
+	bound := c.Node.Bound()
+	if bound == 0 {
+		return NoExpiry
+	}
+	return c.AsOf() + bound - bound/250
 }
 
 // NotReady is a copy's refusal to answer.

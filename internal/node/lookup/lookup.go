@@ -3,6 +3,7 @@ package lookup
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,7 +53,16 @@ func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
+	response.GoodFor = goodFor(b.reader.Expiry())
 	return response, nil
+}
+
+// goodFor returns the time that is left until an answer's expiry, or nil if it has none.
+func goodFor(expiry time.Duration) *durationpb.Duration {
+	if expiry == serving.NoExpiry {
+		return nil
+	}
+	return durationpb.New(expiry - clock.Now())
 }
 
 // find returns the shard and the named table, or a gRPC error.

@@ -69,7 +69,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 		page.Values = page.Values[:0]
 	}
-	next, more, err := held.copies[at.partition].Scan(clock.Now, table, max(at.key, first), last, limit, func(r row.Row) {
+	next, more, expiry, err := held.copies[at.partition].Scan(clock.Now, table, max(at.key, first), last, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}
@@ -91,5 +91,6 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case slices.Contains(held.holds, at.partition+1):
 		page.NextPageToken = cursor{partition: at.partition + 1}.token()
 	}
+	page.GoodFor = goodFor(expiry)
 	return page, nil
 }

@@ -1,6 +1,7 @@
 """Splits one lookup over a region's hosts, and moves to another copy when one is down, slow or not ready."""
 
 import contextlib
+import math
 import queue
 import random
 import time
@@ -51,8 +52,13 @@ class _Request:
     holders: tuple[Host, ...]
     asked: tuple[Host, ...]  # for these rows so far; the last is this request's
     sent: float = field(default_factory=time.monotonic)
+    sent_by_wall: float = field(default_factory=time.time)  # the monotonic clock stops while a machine is suspended
     hedged: bool = False  # the rows have been passed on to another host
     unplaced: bool = False  # there was no other host at the time
+    good_for: float = math.inf  # how long after it was sent its answer stays within the staleness bound
+
+    def expired(self) -> bool:
+        return max(time.monotonic() - self.sent, time.time() - self.sent_by_wall) >= self.good_for
 
 
 class Lookup:
@@ -71,8 +77,17 @@ class Lookup:
         self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
         self._unreachable: set[Host] = set()
         self._redialled = contextlib.ExitStack()
+        self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
 
     def run(self, deadline: float) -> None:
+        self._run_waves(deadline)
+        # Rows may pass the bound while the lookup waits for others.
+        for request, host in self._taken:
+            if request.expired():
+                self._rows.forget(request.positions)
+                self.failures.append(_late(host))
+
+    def _run_waves(self, deadline: float) -> None:
         step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
         for start in range(0, len(self._rows.ids), step):
             try:
@@ -149,8 +164,13 @@ class Lookup:
         host = request.asked[-1]
         try:
             answer = call.result()
+            if answer.HasField("good_for"):
+                request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9
+            if request.expired():
+                raise _late(answer.host)
             if not self._answered(request):
                 self._rows.take(request.positions, answer)
+                self._taken.append((request, answer.host))
                 self._unanswered -= len(request.positions)
         except FreshetError as error:
             self.failures.append(error)
@@ -182,6 +202,10 @@ class Lookup:
     def _answered(self, request: _Request) -> bool:
         """Rows that are asked for together stay together, so the first speaks for all."""
         return bool(self._rows.answered[request.positions[0]])
+
+
+def _late(host: str) -> NotReadyError:
+    return NotReadyError(host, "its answer took so long that it may have passed the staleness bound", 0)
 
 
 def _refusal(error: grpc.RpcError) -> NotReadyError | None:

@@ -44,6 +44,13 @@ class Rows:
         self.found[positions] = np.fromiter(answer.found, np.bool_, count)
         self.answered[positions] = True
 
+    def forget(self, positions: Positions) -> None:
+        """Makes rows ones that no host answered for."""
+        if self.table.dense:
+            self.values = np.zeros((1, 0), np.uint8)
+        for column in (self.values, self.versions, self.found, self.answered):
+            column[positions] = 0
+
 
 class UnansweredError(FreshetError):
     """Some rows could not be had from any host."""
