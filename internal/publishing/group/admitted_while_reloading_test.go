@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // slowCheckpointDisk makes one machine's checkpoints take time to open, as large ones take time to load.
@@ -35,9 +34,6 @@ func (m *machine) slowDownNextLoad() (takes *time.Duration) {
 // A member that has restarted waits to be admitted, and meanwhile finds a flipped bit and loads its checkpoint again.
 // If it is admitted during that load, it must still apply every entry once, in order, on top of the checkpoint.
 func TestAMemberThatIsAdmittedWhileItReloadsSkipsNoEntry(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, thirdStartsAfter := range map[string]time.Duration{"admitted during the reload": time.Second, "control: admitted after it": 8 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 3, 1, func(w *world) {
@@ -57,5 +53,34 @@ func TestAMemberThatIsAdmittedWhileItReloadsSkipsNoEntry(t *testing.T) {
 				w.run(12 * time.Second)
 			})
 		})
+	}
+}
+
+// These are the faults of TestFaults, while memory is damaged every second or so, and half of the reloads are slow.
+func TestFaultsWhileMembersReload(t *testing.T) {
+	t.Parallel()
+	first, count := *from, *seeds
+	if *replay != 0 {
+		first, count = *replay, 1
+	}
+	for seed := first; seed < first+count; seed++ {
+		w := seededWorld(seed)
+		w.forged = true // status may tell of the flipped bits
+		var damage func()
+		damage = func() {
+			if w.calm {
+				return
+			}
+			if p := w.anyMachine().process; p != nil && p.node != nil {
+				number := w.random.IntN(len(p.watchers))
+				p.watchers[number].damaged = true
+				p.watchers[number].slowLoad = time.Duration(w.random.IntN(2)) * w.upTo(3*time.Second)
+			}
+			w.after(w.upTo(2*time.Second), damage)
+		}
+		w.after(2*time.Second, damage)
+		if err := w.play(w.chaos); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }

@@ -130,6 +130,8 @@ type watcher struct {
 	confirmed time.Duration
 	// damaged has it say that memory has damaged its rows, until they are replaced.
 	damaged bool
+	// Once it has said so, its lane stands still for slowLoad, as it would in a long load. stall is what is left to do of that.
+	slowLoad, stall time.Duration
 	// termBegun says that a term has begun since it last led.
 	termBegun bool
 }
@@ -170,6 +172,9 @@ func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
 	condition.Warm, condition.Reach = condition.Warm && !w.process.cold, w.process.reach
 	condition.Damaged = condition.Damaged || w.damaged
+	if w.damaged {
+		w.stall, w.slowLoad = w.slowLoad, 0
+	}
 	if !w.history.calm && w.history.chance(0.05) {
 		condition.Notes = append(condition.Notes, []byte("note"))
 	}

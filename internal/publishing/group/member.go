@@ -34,6 +34,9 @@ type member struct {
 	unsynced int
 	// generation counts restarts, of which only the last takes effect.
 	generation int
+	// reloading says that the machine is being taken back to the checkpoint. Raft must not
+	// run meanwhile: it would hand on new entries, without those between the checkpoint and them.
+	reloading bool
 	// committed is what Raft has given out to be applied, and is not yet handed on.
 	committed []*raftpb.Message
 	// handed is the last entry passed to the machine's lane, and roster is as of that entry.
@@ -71,7 +74,7 @@ func (m *member) stop() {
 }
 
 // restart makes a new RawNode once hard, w and all earlier writes are durable.
-// It is how a term, a vote or a log is changed from outside Raft.
+// It is how a term, a vote or a log is changed from outside Raft. During a reload, the end of that makes the RawNode.
 func (m *member) restart(w *wal.Write) {
 	m.stop()
 	if w == nil {
@@ -80,7 +83,7 @@ func (m *member) restart(w *wal.Write) {
 	m.generation++
 	generation := m.generation
 	m.persist(w, func(now time.Duration) {
-		if m.generation == generation && m.group.member == m {
+		if m.generation == generation && m.group.member == m && !m.reloading {
 			m.start(now)
 		}
 	})

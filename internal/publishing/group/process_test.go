@@ -183,6 +183,9 @@ func (p *process) work(lane group.Lane) {
 	case p.chance(p.rough):
 		span = 50 * time.Millisecond
 	}
+	if lane >= 0 {
+		least, p.watchers[lane].stall = p.watchers[lane].stall, 0
+	}
 	p.after(least+p.upTo(span), func() {
 		j := p.lanes[lane][0]
 		j.work(p.clock())

@@ -20,6 +20,7 @@ func (m *member) reload(now time.Duration) {
 	m.reloads++
 	m.reloadedAt = now
 	m.stop()
+	m.reloading = true
 	m.saving, m.condition, m.currentAsOf = true, Condition{}, 0
 	var saved imageHeader
 	var failure error
@@ -31,7 +32,7 @@ func (m *member) reload(now time.Duration) {
 		return failure
 	}, func(time.Duration) {
 		m.node.write(nil, func(time.Duration, []wal.Entry) { // startFrom needs no write to be on its way
-			m.saving = false
+			m.saving, m.reloading = false, false
 			if m.group.member == m {
 				m.replayFrom(saved, failure)
 			}
