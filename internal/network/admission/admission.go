@@ -30,6 +30,8 @@ type Excess string
 const (
 	IdleConnections    Excess = "idle connections"
 	UnfinishedRequests Excess = "unfinished requests"
+	LargeRequests      Excess = "requests that are too large"
+	RunningCalls       Excess = "calls at once"
 	OpenStreams        Excess = "open streams"
 	UnreadAnswers      Excess = "unread answers"
 )

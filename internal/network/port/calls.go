@@ -2,10 +2,11 @@ package port
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
+	"math"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -15,47 +16,59 @@ import (
 const (
 	// maxArriving calls may wait for their request, of the ordinary kind and again of publishes.
 	maxArriving = 4096
-	// Their unfinished requests may come to so many bytes.
-	arrivingBytes        = 32 << 20
-	arrivingPublishBytes = 1 << 30
-	// weighEvery is how many bytes the port reads between two checks of those limits.
-	weighEvery = 4 << 20
 	// maxStreams may be open for each streaming method.
 	maxStreams = 4096
+	// ordinaryRequest bounds a request of any method but a publish, whatever the node's own limit.
+	ordinaryRequest = 1 << 20
 )
 
-// publishing lists the methods whose requests may be as large as a dense layer.
-var publishing = []string{freshetv1.PublishService_Publish_FullMethodName, freshetv1.PublishService_PublishToGroup_FullMethodName}
+// traffic is what a method carries, which decides how its memory is counted.
+type traffic int
 
-// calls holds a port's gRPC calls to their limits.
+const (
+	ordinary  traffic = iota
+	publishes         // requests as large as a dense layer
+	reads             // answers as large as one
+	lookups           // answers that package admission counts
+)
+
+var trafficOf = map[string]traffic{
+	freshetv1.PublishService_Publish_FullMethodName:        publishes,
+	freshetv1.PublishService_PublishToGroup_FullMethodName: publishes,
+	freshetv1.PublishService_Read_FullMethodName:           reads,
+	freshetv1.TableService_List_FullMethodName:             reads,
+	freshetv1.LookupService_Lookup_FullMethodName:          lookups,
+	freshetv1.LookupService_Scan_FullMethodName:            lookups,
+}
+
+// calls holds the numbers of a port's gRPC calls to their limits. Their bytes are counted in memory.go.
 //
 // A call is arriving from its headers until its request is complete. For a good client that is an
 // instant, so when there are too many, the oldest is cancelled. After that a unary call needs only
-// the node, and counts no more. A stream lasts as long as its client likes, so it then joins the
+// the node. A stream lasts as long as its client likes, so it then joins the
 // open streams of its method, of which the one that has been quiet for longest is cancelled.
 type calls struct {
-	ordinary, publishes arrivals
+	// ordinary and publishes are the calls that are arriving.
+	ordinary, publishes *admission.Pool[*call]
 	// streams is by method. It is filled before the port serves.
 	streams map[string]*admission.Pool[*call]
-	read    atomic.Int64 // bytes, ever
-}
-
-// arrivals are calls whose requests are not complete, the oldest first.
-type arrivals struct {
-	*admission.Pool[*call]
-	maxBytes int64
 }
 
 // call is the context of a gRPC call, which the port can cancel.
 type call struct {
 	context.Context
 	cancel     context.CancelFunc
-	connection *connection
-	kind       arrivals
+	from       *metered
+	account    *streamAccount
+	traffic    traffic
+	maxRequest int64
+	// headerCost is the memory of its headers, which its status may quote.
+	headerCost int64
+	arrivals   *admission.Pool[*call]
 	// arriving is its slot while it waits for a request.
 	arriving admission.Slot[*call]
-	// readBefore is what its connection had brought when that wait began.
-	readBefore atomic.Int64
+	// handled is called once a handler has the call.
+	handled func() bool
 }
 
 type callKey struct{}
@@ -70,8 +83,8 @@ func (c *call) Value(key any) any {
 func newCalls() *calls {
 	evict := func(c *call) { c.evict(admission.UnfinishedRequests) }
 	return &calls{
-		ordinary:  arrivals{admission.NewPool(maxArriving, evict), arrivingBytes},
-		publishes: arrivals{admission.NewPool(maxArriving, evict), arrivingPublishBytes},
+		ordinary:  admission.NewPool(maxArriving, evict),
+		publishes: admission.NewPool(maxArriving, evict),
 		streams:   map[string]*admission.Pool[*call]{},
 	}
 }
@@ -89,117 +102,140 @@ func (cs *calls) limitStreams(server *grpc.Server) {
 //
 // A call that ends without a request, because its client gave up or sent nonsense, never reaches
 // an interceptor. It stays in the pool until it is found to have ended, which costs no goroutine.
-func (cs *calls) begin(ctx context.Context, from *connection, method string) *call {
-	c := &call{connection: from, kind: cs.ordinary}
-	if slices.Contains(publishing, method) {
-		c.kind = cs.publishes
-	}
+func (cs *calls) begin(ctx context.Context, from *metered, info *tap.Info) *call {
+	c := &call{from: from, traffic: trafficOf[info.FullMethodName], maxRequest: ordinaryRequest, headerCost: costOfHeaders(info), arrivals: cs.ordinary}
 	c.Context, c.cancel = context.WithCancel(ctx)
-	c.awaitRequest()
+
+	from.mu.Lock()
+	c.account = from.latest
+	c.account.call, c.account.request.use = c, unfinishedRequests
+	switch c.traffic {
+	case publishes:
+		c.arrivals, c.maxRequest, c.account.request.use = cs.publishes, math.MaxInt64, unfinishedPublishes
+	case reads:
+		c.account.answer.use = unreadRows
+	case lookups:
+		c.maxRequest = math.MaxInt64 // a host's own limit is lower, and gives a better error
+	}
+	c.account.set(&c.account.status, c.headerCost)
+	from.mu.Unlock()
+
+	// If it ends before a handler has it, gRPC has refused it, in words that are not known here.
+	c.handled = context.AfterFunc(c.Context, func() {
+		c.count(func(a *streamAccount) { a.set(&a.status, worstRefusal) })
+	})
+	c.arriving = c.arrivals.Add(c)
 	return c
 }
 
-func (c *call) awaitRequest() {
-	c.readBefore.Store(c.connection.read.Load())
-	c.arriving = c.kind.Add(c)
+// refuseLatest counts the refusal of the call whose headers have just come.
+func (m *metered) refuseLatest(info *tap.Info, refusal error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.latest.set(&m.latest.status, costOfHeaders(info)+costOfStatus(refusal))
+}
+
+func costOfHeaders(info *tap.Info) (cost int64) {
+	const fieldCost = 64
+	for name, values := range info.Header {
+		for _, value := range values {
+			cost += int64(len(name) + 2*len(value) + fieldCost)
+		}
+	}
+	return cost
+}
+
+// costOfStatus allows for the message, and for its escaped form, in which one byte can become three.
+func costOfStatus(err error) int64 {
+	if err == nil {
+		return statusCost
+	}
+	return statusCost + 4*int64(len(status.Convert(err).Message()))
+}
+
+// count changes the call's account, and evicts whoever then has too much.
+func (c *call) count(change func(*streamAccount)) {
+	c.from.mu.Lock()
+	change(c.account)
+	c.from.mu.Unlock()
+	c.from.memory.enforce()
 }
 
 func (c *call) evict(excess admission.Excess) {
 	if c.Err() == nil {
-		c.connection.port.evictions.note(excess, c.connection.RemoteAddr())
+		c.from.connection.port.evictions.note(excess, c.from.RemoteAddr())
 		c.cancel()
 	}
 }
 
-// noteRead is told of all bytes that the port reads.
-func (cs *calls) noteRead(bytes int) {
-	after := cs.read.Add(int64(bytes))
-	if before := after - int64(bytes); before/weighEvery != after/weighEvery {
-		cs.ordinary.weigh()
-		cs.publishes.weigh()
-	}
-}
-
-// weigh cancels calls of the connections that have most in unfinished requests, until the rest are within the limit.
-//
-// gRPC does not say how much of a request it has buffered. But a connection's arriving calls cannot
-// hold more than the connection has brought since the oldest of them began.
-func (a arrivals) weigh() {
-	waiting := a.Members()
-	for {
-		waiting = slices.DeleteFunc(waiting, func(c *call) bool { return c.Err() != nil })
-		var total, most int64
-		var heaviest *connection
-		counted := map[*connection]bool{}
-		for _, c := range waiting {
-			if counted[c.connection] {
-				continue
-			}
-			counted[c.connection] = true
-			bytes := c.broughtSince()
-			total += bytes
-			if bytes > most {
-				most, heaviest = bytes, c.connection
-			}
-		}
-		if total <= a.maxBytes {
-			return
-		}
-		for _, c := range waiting {
-			if c.connection == heaviest && c.broughtSince() >= most/2 {
-				c.evict(admission.UnfinishedRequests)
-			}
-		}
-	}
-}
-
-func (c *call) broughtSince() int64 { return c.connection.read.Load() - c.readBefore.Load() }
-
 // interceptUnary runs once a request is complete.
 func (cs *calls) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	ctx.Value(callKey{}).(*call).arriving.Release()
-	return handler(ctx, request)
+	c := ctx.Value(callKey{}).(*call)
+	c.handled()
+	c.arriving.Release()
+	c.count(func(a *streamAccount) {
+		a.set(&a.status, 0)
+		if cost := a.take(); c.traffic == ordinary || c.traffic == reads {
+			a.set(&a.running, cost+c.headerCost+runningCost)
+		}
+	})
+	answer, err := handler(ctx, request)
+	size := -1
+	if err == nil && c.traffic != lookups {
+		size = proto.Size(answer.(proto.Message))
+	}
+	c.count(func(a *streamAccount) {
+		a.set(&a.running, 0)
+		a.set(&a.status, c.headerCost+costOfStatus(err))
+		if size >= 0 {
+			a.queue(size)
+		}
+	})
+	return answer, err
 }
 
 // interceptStream runs before a stream's first request is read.
 func (cs *calls) interceptStream(server any, raw grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	s := &stream{ServerStream: raw, call: raw.Context().Value(callKey{}).(*call), pool: cs.streams[info.FullMethod]}
-	s.bulky = slices.Contains(publishing, info.FullMethod)
-	return handler(server, s)
+	c := raw.Context().Value(callKey{}).(*call)
+	c.handled()
+	c.count(func(a *streamAccount) { a.set(&a.status, 0) }) // the pools bound open streams
+	err := handler(server, &stream{ServerStream: raw, call: c, pool: cs.streams[info.FullMethod]})
+	c.count(func(a *streamAccount) { a.set(&a.status, c.headerCost+costOfStatus(err)) })
+	return err
 }
 
 // stream keeps a streaming call's places up to date.
 type stream struct {
 	grpc.ServerStream
-	call *call
-	pool *admission.Pool[*call]
-	// bulky says that it carries publishes. A trainer's streams wait all the time while their neighbours
-	// on the connection carry rows, which must not be held against them. So only the first request counts
-	// as arriving, and each that is complete is taken off what the connection has brought.
-	bulky  bool
+	call   *call
+	pool   *admission.Pool[*call]
 	opened bool
 	slot   admission.Slot[*call]
 }
 
 func (s *stream) RecvMsg(request any) error {
-	if s.opened && !s.bulky {
-		s.call.awaitRequest()
+	c := s.call
+	// A trainer's streams wait all the time, so only their first request counts as arriving.
+	if s.opened && c.traffic != publishes {
+		c.arriving = c.arrivals.Add(c)
 	}
 	err := s.ServerStream.RecvMsg(request)
-	s.call.arriving.Release()
-	if err == nil && s.bulky {
-		s.call.connection.read.Add(-int64(proto.Size(request.(proto.Message))))
+	c.arriving.Release()
+	if err == nil {
+		c.count(func(a *streamAccount) { a.take() })
 	}
 	if err == nil && !s.opened {
-		s.opened, s.slot = true, s.pool.Add(s.call)
-		context.AfterFunc(s.call, s.slot.Release)
+		s.opened, s.slot = true, s.pool.Add(c)
+		context.AfterFunc(c, s.slot.Release)
 	}
 	s.slot.Touch()
-	s.call.connection.used()
+	c.from.connection.used()
 	return err
 }
 
 func (s *stream) SendMsg(answer any) error {
-	s.call.connection.used()
+	s.call.from.connection.used()
+	size := proto.Size(answer.(proto.Message))
+	s.call.count(func(a *streamAccount) { a.queue(size) })
 	return s.ServerStream.SendMsg(answer)
 }

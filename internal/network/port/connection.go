@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/larkfeed/freshet/internal/network/admission"
 )
@@ -19,8 +18,8 @@ import (
 type connection struct {
 	net.Conn
 	port *Port
-	// read counts the bytes that it has brought, less those of complete publishes.
-	read atomic.Int64
+	// mayRead, unless it is negative, is how many more bytes its TLS handshake may take.
+	mayRead int
 	// abandon ends the wait for a branch to take it.
 	abandon context.CancelFunc
 
@@ -76,9 +75,14 @@ func (c *connection) used() {
 }
 
 func (c *connection) Read(into []byte) (int, error) {
-	n, err := c.Conn.Read(into)
-	c.read.Add(int64(n))
-	c.port.calls.noteRead(n)
+	if c.mayRead < 0 {
+		return c.Conn.Read(into)
+	}
+	if c.mayRead == 0 {
+		return 0, errMisbehaves
+	}
+	n, err := c.Conn.Read(into[:min(len(into), c.mayRead)])
+	c.mayRead -= n
 	return n, err
 }
 

@@ -67,7 +67,7 @@ func newGuard(security Security, metrics *prometheus.Registry) *guard {
 func (g *guard) check(caller trust.Identity, call string) error {
 	switch allowed, listed := access[call]; {
 	case !listed:
-		return status.Errorf(codes.Unimplemented, "this node's table of access has no %s: run the same release on both ends", call)
+		return status.Errorf(codes.Unimplemented, "this node's table of access has no %.100q: run the same release on both ends", call)
 	case g.Credentials == nil || slices.Contains(allowed, caller.Role) || slices.Contains(allowed, anyone):
 		return nil
 	case caller.Role == anyone:
@@ -85,29 +85,36 @@ func (g *guard) refused(from string, reason error) {
 	}
 }
 
-// enter is asked before gRPC reads a request, so that a refused call takes up nothing.
+// enter is asked before gRPC reads a request, so that a refused call takes up only its refusal.
 func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
 	from, _ := peer.FromContext(ctx)
 	client := from.AuthInfo.(caller)
-	if err := p.guard.check(client.Identity, call.FullMethodName); err != nil {
-		p.guard.refused(from.Addr.String(), err)
+	if err := p.admit(client, call); err != nil {
+		client.refuseLatest(call, err)
 		return nil, err
-	}
-	if named := call.Header[freshetv1.ClusterIDHeader]; len(named) > 0 && p.CheckCluster != nil {
-		if err := p.CheckCluster(clusterid.ID(named[0])); err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error()) // another node may be the right one
-		}
-	}
-	if p.Refuse != nil {
-		if err := p.Refuse(call.FullMethodName); err != nil {
-			return nil, err
-		}
 	}
 	if p.Enter != nil {
 		ctx = p.Enter(ctx, call.FullMethodName)
 	}
-	client.used()
-	return p.calls.begin(ctx, client.connection, call.FullMethodName), nil
+	client.connection.used()
+	return p.calls.begin(ctx, client.metered, call), nil
+}
+
+// admit returns the status with which a call must fail, or nil.
+func (p *Port) admit(client caller, call *tap.Info) error {
+	if err := p.guard.check(client.Identity, call.FullMethodName); err != nil {
+		p.guard.refused(client.RemoteAddr().String(), err)
+		return err
+	}
+	if named := call.Header[freshetv1.ClusterIDHeader]; len(named) > 0 && p.CheckCluster != nil {
+		if err := p.CheckCluster(clusterid.ID(named[0])); err != nil {
+			return status.Error(codes.Unavailable, err.Error()) // another node may be the right one
+		}
+	}
+	if p.Refuse != nil {
+		return p.Refuse(call.FullMethodName)
+	}
+	return nil
 }
 
 func (p *Port) serveHTTP(w http.ResponseWriter, r *http.Request) {
@@ -131,7 +138,7 @@ func (p *Port) serveHTTP(w http.ResponseWriter, r *http.Request) {
 // caller is how gRPC carries a connection and its identity to its calls. It is an admission.Client.
 type caller struct {
 	trust.Identity
-	*connection
+	*metered
 }
 
 func (caller) AuthType() string { return "tls" }
@@ -145,12 +152,15 @@ func Caller(call context.Context) trust.Identity {
 // handshaken tells gRPC the outcome of the handshake that the port has made already.
 type handshaken struct {
 	credentials.TransportCredentials
+	port *Port
 }
 
-func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (h handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	var holder trust.Identity
 	if secured, ok := conn.(gathering); ok {
 		state := secured.ConnectionState()
-		return conn, caller{trust.Caller(&state), connectionOf(conn)}, nil
+		holder = trust.Caller(&state)
 	}
-	return conn, caller{connection: connectionOf(conn)}, nil
+	counted := h.port.meter(conn, h.port.guard.Credentials != nil && holder.Role == anyone)
+	return counted, caller{holder, counted}, nil
 }

@@ -6,7 +6,7 @@
 // that the handshake settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
 //
 // Every call is held to one table of who may make it, in access.go. No client can take what
-// the others need: connection.go and calls.go have the limits.
+// the others need: connection.go, calls.go and memory.go have the limits.
 package port
 
 import (
@@ -46,6 +46,8 @@ const profiles = "GET /debug/pprof/"
 const patience = 10 * time.Second
 
 const (
+	// handshakeBytes bounds what a caller sends in its TLS handshake.
+	handshakeBytes = 32 << 10
 	// headerBytes bounds the headers of a request, in HTTP and in gRPC.
 	headerBytes = 16 << 10
 	// requestBytes bounds a gRPC request, unless the node expects larger ones.
@@ -75,6 +77,7 @@ type Port struct {
 	guard           *guard
 	connections     connections
 	calls           *calls
+	memory          *memory
 	evictions       *evictions
 	listener        *net.TCPListener
 	rpc, web, feeds *branch
@@ -111,6 +114,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		healthWatched: make(chan struct{}, 1),
 		connections:   newConnections(),
 		calls:         newCalls(),
+		memory:        newMemory(),
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
 	p.evictions = newEvictions(p.Metrics)
@@ -128,7 +132,8 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 // defaultOptions are those of every node's gRPC server. A node's own come after them, and so may raise a limit.
 func (p *Port) defaultOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(handshaken{insecure.NewCredentials()}),
+		grpc.Creds(handshaken{insecure.NewCredentials(), p}),
+		grpc.ReadBufferSize(0), // see metered
 		grpc.InTapHandle(p.enter),
 		grpc.ChainUnaryInterceptor(p.calls.interceptUnary),
 		grpc.ChainStreamInterceptor(p.calls.interceptStream),
@@ -153,7 +158,7 @@ func (p *Port) Close() error { return p.listener.Close() }
 func (p *Port) Serve(ctx context.Context) error {
 	web := &http.Server{
 		Handler: http.HandlerFunc(p.serveHTTP), ConnState: exemptRaft,
-		MaxHeaderBytes: headerBytes, ReadHeaderTimeout: patience, IdleTimeout: time.Minute,
+		MaxHeaderBytes: headerBytes, ReadTimeout: patience, WriteTimeout: stallPatience, IdleTimeout: time.Minute,
 	}
 	p.calls.limitStreams(p.GRPC)
 	p.publishHealth()

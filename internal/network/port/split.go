@@ -28,7 +28,7 @@ func (p *Port) accept(ctx context.Context) error {
 			continue
 		}
 		waiting, abandon := context.WithTimeout(ctx, patience)
-		accepted := &connection{Conn: conn, port: p, abandon: abandon}
+		accepted := &connection{Conn: conn, port: p, abandon: abandon, mayRead: -1}
 		accepted.join(p.connections.unproven)
 		sorting.Go(func() {
 			defer abandon()
@@ -83,12 +83,14 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	config.NextProtos = []string{"http/1.1", "h2"}
 	below := &corked{Conn: conn}
 	secured := tls.Server(below, config)
+	conn.mayRead = handshakeBytes
 	if _, err := trust.Handshake(ctx, secured); err != nil {
 		if trust.Distrusted(err) {
 			p.guard.refused(conn.RemoteAddr().String(), err)
 		}
 		return nil, nil, err
 	}
+	conn.mayRead = -1
 	if secured.ConnectionState().NegotiatedProtocol == "h2" {
 		below.Conn = impatient{conn, stallPatience}
 		return p.rpc, gathering{secured, below}, nil
