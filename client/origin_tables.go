@@ -22,6 +22,16 @@ func (o *Origin) Fingerprint() string { return o.fingerprint }
 // ClusterID tells the cluster from others of the same name.
 func (o *Origin) ClusterID() string { return o.clusterID }
 
+// ConfirmedTables returns every table to which a publish was acknowledged before the call.
+// Tables may lack one, since it is the word of whichever node answered first. Like Read, it waits through a change of leader.
+func (o *Origin) ConfirmedTables(ctx context.Context) ([]Table, error) {
+	listed, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.ListTables, &freshetv1.ListTablesRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("list the tables: %w", err)
+	}
+	return tablesOf(&freshetv1.DescribeResponse{Tables: listed.Tables}), nil
+}
+
 // List returns a page of a partition's rows. Like Read, it waits through a change of leader.
 func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	group := partition.ID(request.Partition).Group(o.shape.Groups)

@@ -2,24 +2,27 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 // An origin node that was out of touch while a table was added is the first to answer the export.
 func TestAnExportHasATableThatTheQuickestOriginNodeHasNotHeardOf(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	behind, others := c.Origins[2], c.Origins[:2]
 	c.must(behind.Signal(syscall.SIGSTOP))
@@ -54,5 +57,29 @@ func TestAnExportHasATableThatTheQuickestOriginNodeHasNotHeardOf(t *testing.T) {
 	}
 	if files, _ := filepath.Glob(filepath.Join(folder, "added-*.safetensors")); len(files) == 0 {
 		t.Errorf("the export succeeded without the table `added`, whose rows were acknowledged before it began:\n%s", &output)
+	}
+}
+
+// The same, with no race: every node's description of the cluster lacks the table, as that of one which is behind would.
+func TestAnExportDoesNotTakeItsTablesFromADescription(t *testing.T) {
+	c := start(t, smallest())
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+	behind := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := call(ctx, method, request, reply, cc, options...)
+		if description, ok := reply.(*freshetv1.DescribeResponse); ok {
+			description.Tables = slices.DeleteFunc(description.Tables, func(table *freshetv1.Table) bool { return table.Name == "users" })
+		}
+		return err
+	})
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator), behind)
+	c.must(err)
+	defer origin.Close()
+	path := t.TempDir()
+	folder, err := disk.OS(path)
+	c.must(err)
+	_, err = snapshot.Export{Origin: origin, Folder: folder, FileBytes: 1 << 20, Progress: &snapshot.Progress{}}.Run(c.ctx)
+	c.must(err)
+	if rows := c.salvageLossRows(path, "users"); rows != 100 {
+		t.Errorf("the export has %d of 100 users", rows)
 	}
 }

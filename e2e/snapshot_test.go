@@ -29,7 +29,9 @@ func (c cluster) model() model { return c.list(c.origin()) }
 func (c cluster) list(origin snapshot.Source) model {
 	c.t.Helper()
 	all := model{}
-	for _, table := range origin.Tables() {
+	tables, err := origin.ConfirmedTables(c.ctx)
+	c.must(err)
+	for _, table := range tables {
 		for p := range origin.Partitions() {
 			for request := (&freshetv1.ListRequest{Table: table.Name, Partition: uint32(p)}); request != nil; {
 				page, err := origin.List(c.ctx, request)

@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListTablesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTablesRequest) Reset() {
+	*x = ListTablesRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTablesRequest) ProtoMessage() {}
+
+func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
+func (*ListTablesRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{0}
+}
+
+type ListTablesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTablesResponse) Reset() {
+	*x = ListTablesResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTablesResponse) ProtoMessage() {}
+
+func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
+func (*ListTablesResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListTablesResponse) GetTables() []*Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -35,7 +115,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[0]
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +127,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[0]
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +140,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -107,7 +187,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[1]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +199,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[1]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +212,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{1}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -180,7 +260,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +272,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +285,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -231,7 +311,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +323,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +336,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -291,7 +371,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +383,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +396,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -408,7 +488,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +500,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +513,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -488,7 +568,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +580,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +593,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -542,7 +622,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +634,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +647,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -604,7 +684,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +696,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +709,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holding) GetNode() string {
@@ -673,7 +753,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +765,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +778,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -755,7 +835,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +847,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +860,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -802,7 +882,10 @@ var File_freshet_v1_table_proto protoreflect.FileDescriptor
 const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"\x16freshet/v1/table.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"|\n" +
+	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n" +
+	"\x11ListTablesRequest\"?\n" +
+	"\x12ListTablesResponse\x12)\n" +
+	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\"|\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -860,8 +943,10 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\x89\x02\n" +
-	"\fTableService\x129\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xd6\x02\n" +
+	"\fTableService\x12K\n" +
+	"\n" +
+	"ListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x129\n" +
 	"\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x129\n" +
 	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
 	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12B\n" +
@@ -879,40 +964,46 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_table_proto_rawDescData
 }
 
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_freshet_v1_table_proto_goTypes = []any{
-	(*ListRequest)(nil),         // 0: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 1: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 2: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 3: freshet.v1.DropResponse
-	(*RescueRequest)(nil),       // 4: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 5: freshet.v1.RescueResponse
-	(*ExplainRequest)(nil),      // 6: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 7: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 8: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 9: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),  // 10: freshet.v1.RescueRequest.Term
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(*ListTablesRequest)(nil),   // 0: freshet.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),  // 1: freshet.v1.ListTablesResponse
+	(*ListRequest)(nil),         // 2: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 3: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 4: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 5: freshet.v1.DropResponse
+	(*RescueRequest)(nil),       // 6: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 7: freshet.v1.RescueResponse
+	(*ExplainRequest)(nil),      // 8: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 9: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 10: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 11: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),  // 12: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 13: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	10, // 0: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	8,  // 1: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	9,  // 2: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	8,  // 3: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	11, // 4: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	0,  // 5: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	2,  // 6: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	4,  // 7: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	6,  // 8: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	1,  // 9: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	3,  // 10: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	5,  // 11: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	7,  // 12: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	12, // 1: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	10, // 2: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	11, // 3: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	10, // 4: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	14, // 5: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	0,  // 6: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	2,  // 7: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	4,  // 8: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	6,  // 9: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	8,  // 10: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	1,  // 11: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	3,  // 12: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	5,  // 13: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	7,  // 14: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	9,  // 15: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -920,13 +1011,14 @@ func file_freshet_v1_table_proto_init() {
 	if File_freshet_v1_table_proto != nil {
 		return
 	}
+	file_freshet_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TableService_List_FullMethodName    = "/freshet.v1.TableService/List"
-	TableService_Drop_FullMethodName    = "/freshet.v1.TableService/Drop"
-	TableService_Rescue_FullMethodName  = "/freshet.v1.TableService/Rescue"
-	TableService_Explain_FullMethodName = "/freshet.v1.TableService/Explain"
+	TableService_ListTables_FullMethodName = "/freshet.v1.TableService/ListTables"
+	TableService_List_FullMethodName       = "/freshet.v1.TableService/List"
+	TableService_Drop_FullMethodName       = "/freshet.v1.TableService/Drop"
+	TableService_Rescue_FullMethodName     = "/freshet.v1.TableService/Rescue"
+	TableService_Explain_FullMethodName    = "/freshet.v1.TableService/Explain"
 )
 
 // TableServiceClient is the client API for TableService service.
@@ -33,6 +34,9 @@ const (
 // Each call goes to the leader of the group concerned (see WatchLeaders), and any
 // other origin node fails it with UNAVAILABLE.
 type TableServiceClient interface {
+	// ListTables goes to the leader of group 0. Unlike Describe, it includes every
+	// table to which a publish was acknowledged before the call.
+	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (*ListTablesResponse, error)
 	// List returns a page of one partition's rows. It includes every publish that
 	// was acknowledged before the call. A listing passes each id once, in a fixed order.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -54,6 +58,16 @@ type tableServiceClient struct {
 
 func NewTableServiceClient(cc grpc.ClientConnInterface) TableServiceClient {
 	return &tableServiceClient{cc}
+}
+
+func (c *tableServiceClient) ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (*ListTablesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTablesResponse)
+	err := c.cc.Invoke(ctx, TableService_ListTables_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *tableServiceClient) List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error) {
@@ -104,6 +118,9 @@ func (c *tableServiceClient) Explain(ctx context.Context, in *ExplainRequest, op
 // Each call goes to the leader of the group concerned (see WatchLeaders), and any
 // other origin node fails it with UNAVAILABLE.
 type TableServiceServer interface {
+	// ListTables goes to the leader of group 0. Unlike Describe, it includes every
+	// table to which a publish was acknowledged before the call.
+	ListTables(context.Context, *ListTablesRequest) (*ListTablesResponse, error)
 	// List returns a page of one partition's rows. It includes every publish that
 	// was acknowledged before the call. A listing passes each id once, in a fixed order.
 	List(context.Context, *ListRequest) (*ListResponse, error)
@@ -127,6 +144,9 @@ type TableServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedTableServiceServer struct{}
 
+func (UnimplementedTableServiceServer) ListTables(context.Context, *ListTablesRequest) (*ListTablesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTables not implemented")
+}
 func (UnimplementedTableServiceServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
 }
@@ -158,6 +178,24 @@ func RegisterTableServiceServer(s grpc.ServiceRegistrar, srv TableServiceServer)
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&TableService_ServiceDesc, srv)
+}
+
+func _TableService_ListTables_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTablesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).ListTables(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_ListTables_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).ListTables(ctx, req.(*ListTablesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _TableService_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -239,6 +277,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "freshet.v1.TableService",
 	HandlerType: (*TableServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListTables",
+			Handler:    _TableService_ListTables_Handler,
+		},
 		{
 			MethodName: "List",
 			Handler:    _TableService_List_Handler,

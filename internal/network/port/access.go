@@ -43,10 +43,11 @@ var access = map[string]roles{
 	"/freshet.v1.PublishService/PublishToGroup": forwarders,
 	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
 
-	"/freshet.v1.TableService/List":    publishers,
-	"/freshet.v1.TableService/Drop":    operators,
-	"/freshet.v1.TableService/Rescue":  {trust.Operator, trust.Origin},
-	"/freshet.v1.TableService/Explain": watchers,
+	"/freshet.v1.TableService/List":       publishers,
+	"/freshet.v1.TableService/ListTables": publishers,
+	"/freshet.v1.TableService/Drop":       operators,
+	"/freshet.v1.TableService/Rescue":     {trust.Operator, trust.Origin},
+	"/freshet.v1.TableService/Explain":    watchers,
 
 	"/freshet.v1.OperatorService/Status":       watchers,
 	"/freshet.v1.OperatorService/Verify":       operators,

@@ -19,6 +19,15 @@ import (
 // A page is read under one lock, which the partition's publishes wait for.
 const pageBytes, pageRows = 1 << 20, 8 << 10
 
+// ListTables is part of the TableService. No group takes a row of a table before group 0 has recorded it.
+func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest) (*freshetv1.ListTablesResponse, error) {
+	if err := o.groups.barrier(ctx, 0); err != nil {
+		return nil, asStatus(err)
+	}
+	description, err := o.Describe(ctx, &freshetv1.DescribeRequest{})
+	return &freshetv1.ListTablesResponse{Tables: description.GetTables()}, err
+}
+
 // List is part of the TableService.
 func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	table, err := o.table(ctx, request.Table)

@@ -176,7 +176,10 @@ func (f *Folders) Fingerprint() string { return f.cluster.Fingerprint() }
 // ClusterID is part of snapshot.Source.
 func (f *Folders) ClusterID() string { return string(f.id) }
 
-// Tables is part of snapshot.Source.
+// ConfirmedTables is part of snapshot.Source. Open has checked that no folder has rows of any other.
+func (f *Folders) ConfirmedTables(context.Context) ([]client.Table, error) { return f.Tables(), nil }
+
+// Tables returns those of the configuration.
 func (f *Folders) Tables() (tables []client.Table) {
 	for _, table := range f.cluster.Tables {
 		described := client.Table{Name: table.Name, Format: client.Format(table.Format), Dimension: table.Dimension}

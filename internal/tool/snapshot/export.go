@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -10,6 +9,9 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -25,7 +27,7 @@ type Source interface {
 	Fingerprint() string
 	ClusterID() string
 	Partitions() int
-	Tables() []client.Table
+	ConfirmedTables(context.Context) ([]client.Table, error)
 	List(context.Context, *freshetv1.ListRequest) (*freshetv1.ListResponse, error)
 }
 
@@ -44,7 +46,7 @@ type Export struct {
 
 // Run writes the files that the folder lacks, and then the manifest.
 func (e Export) Run(ctx context.Context) (*Manifest, error) {
-	tables, err := choose(e.Origin.Tables(), e.Tables)
+	tables, err := e.chooseTables(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -63,11 +65,15 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 			return nil, err
 		}
 	}
+	earlier, err := e.Folder.List()
+	if err != nil {
+		return nil, err
+	}
 	e.Progress.begin("exporting")
 	var mu sync.Mutex
 	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
 	if err := eachSlice(ctx, tables, partitions, func(ctx context.Context, s slice) error {
-		made, err := e.exportSlice(ctx, s, 1/float64(len(tables)*partitions))
+		made, err := e.exportSlice(ctx, s, earlier, 1/float64(len(tables)*partitions))
 		mu.Lock()
 		defer mu.Unlock()
 		pieces[s] = made
@@ -88,6 +94,16 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	return manifest, manifest.write(e.Folder)
 }
 
+func (e Export) chooseTables(ctx context.Context) ([]client.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	tables, err := e.Origin.ConfirmedTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return choose(tables, e.Tables)
+}
+
 // cluster includes the id, so that an export never goes on from files of an earlier cluster of the same name.
 func (e Export) cluster() string {
 	if id := e.Origin.ClusterID(); id != "" {
@@ -97,18 +113,28 @@ func (e Export) cluster() string {
 }
 
 // exportSlice relies on a listing's order: each piece says where the next begins.
-func (e Export) exportSlice(ctx context.Context, s slice, share float64) (pieces []Piece, _ error) {
+// So it keeps an earlier run's files up to the first that is missing or damaged, and writes the rest again.
+func (e Export) exportSlice(ctx context.Context, s slice, earlier []string, share float64) (pieces []Piece, _ error) {
+	inheriting := true
 	for from := uint64(0); len(pieces) == 0 || from != 0; {
 		name := pieceName(s.table.Name, s.partition, len(pieces))
-		piece, err := e.inherit(name, from)
-		if err == nil {
-			inherited := share * span(from, piece.Next)
-			e.Progress.change(func(s *Stage) { s.Done, s.Inherited = s.Done+inherited, s.Inherited+inherited })
-		} else if errors.Is(err, fs.ErrNotExist) {
+		var piece Piece
+		var err error
+		if inheriting {
+			piece, inheriting, err = e.inherit(name, from)
+			if err == nil && !inheriting {
+				err = e.removePieces(s, len(pieces), earlier)
+			}
+		}
+		if err == nil && !inheriting {
 			piece, err = e.exportPiece(ctx, s, name, from, share)
 		}
 		if err != nil {
 			return nil, err
+		}
+		if inheriting {
+			inherited := share * span(from, piece.Next)
+			e.Progress.change(func(s *Stage) { s.Done, s.Inherited = s.Done+inherited, s.Inherited+inherited })
 		}
 		piece.Cluster = "" // the manifest says it once
 		pieces, from = append(pieces, piece), piece.Next
@@ -116,32 +142,65 @@ func (e Export) exportSlice(ctx context.Context, s slice, share float64) (pieces
 	return pieces, nil
 }
 
+// removePieces removes a slice's files from some number on. The new ones may be fewer, and a row must not be in the folder twice.
+// It fails if any is of another snapshot.
+func (e Export) removePieces(s slice, first int, earlier []string) error {
+	prefix := strings.TrimSuffix(pieceName(s.table.Name, s.partition, 0), "0000"+suffix)
+	start, _ := slices.BinarySearch(earlier, prefix)
+	for _, name := range earlier[start:] {
+		rest, ok := strings.CutPrefix(name, prefix)
+		if !ok {
+			break
+		}
+		number, err := strconv.Atoi(strings.TrimSuffix(rest, suffix))
+		if err != nil || number < first || name != pieceName(s.table.Name, s.partition, number) {
+			continue
+		}
+		if _, _, err := e.inherit(name, 0); err != nil {
+			return err
+		}
+		if err := e.Folder.Remove(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // span returns the share of a listing that lies between two of its places.
 func span(from, next uint64) float64 { return float64(next-1-from) / math.MaxUint64 }
 
-// inherit returns what an earlier run wrote. A file has its name only once it is whole and synced.
-func (e Export) inherit(name string, from uint64) (piece Piece, _ error) {
+// inherit returns what an earlier run wrote, if that is intact and begins at from. It fails if the file is of another snapshot.
+func (e Export) inherit(name string, from uint64) (piece Piece, usable bool, _ error) {
 	file, err := e.Folder.Open(name)
-	if err != nil {
-		return piece, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return piece, false, nil
+	} else if err != nil {
+		return piece, false, err
 	}
 	defer file.Close()
 	size, err := file.Size()
-	header, unreadable := safetensors.Read(file, size)
-	err = cmp.Or(err, unreadable, json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece))
-	if err == nil && piece.Cluster != e.cluster() {
-		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
+	if err != nil {
+		return piece, false, err
 	}
-	if err == nil && header.Metadata[salvagedKey] != "" {
+	header, err := safetensors.Read(file, size)
+	if err != nil || json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece) != nil {
+		return piece, false, nil
+	}
+	// A file of an earlier release has no checksum of its header, so it is never inherited.
+	sum, summed := header.Metadata[headerChecksumKey]
+	switch {
+	case summed && sum != headerChecksum(header):
+		return piece, false, nil
+	case piece.Cluster != e.cluster():
+		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
+	case header.Metadata[salvagedKey] != "":
 		err = errors.New("it was salvaged, and not exported")
 	}
-	if err == nil && piece.From != from { // The rows in a gap would pass for deleted.
-		err = errors.New("it does not begin where the file before it ends")
-	}
 	if err != nil {
-		return piece, fmt.Errorf("cannot go on from %s in %s: %w: export to a new folder", name, e.Folder, err)
+		return piece, false, fmt.Errorf("cannot go on from %s in %s: %w: export to a new folder", name, e.Folder, err)
 	}
-	return piece, nil
+	// After a gap, the rows in it would pass for deleted.
+	return piece, summed && piece.File == name && piece.From == from && verifyChecksums(file, header) == nil, nil
 }
 
 func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint64, share float64) (Piece, error) {
@@ -197,6 +256,7 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 			add(fmt.Sprint(page.Ids[0]), types[table.Format], []int64{elements(table.Format, len(page.Values))}, page.Values)
 		}
 	}
+	header.Metadata[headerChecksumKey] = headerChecksum(header)
 	for _, part := range append([][]byte{header.Encode()}, data...) {
 		if _, err := w.Write(part); err != nil {
 			return err
@@ -204,5 +264,3 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 	}
 	return nil
 }
-
-func checksum(sum *xxh3.Hasher) string { return fmt.Sprintf("%016x", sum.Sum64()) }

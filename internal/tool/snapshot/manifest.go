@@ -22,6 +22,8 @@ const (
 	// The keys of an exported file's metadata.
 	pieceKey    = "freshet.piece"
 	checksumKey = "freshet.xxh3." // and a tensor's name
+	// headerChecksumKey covers the rest of the header. Files of earlier releases lack it.
+	headerChecksumKey = "freshet.header.xxh3"
 	// roundedKey is present if the table's precision was not exact.
 	roundedKey = "freshet.rounded"
 	// salvagedKey is present if the rows were read from data folders.

@@ -5,14 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
@@ -126,17 +123,7 @@ func (s *source) verify() error {
 		return err
 	}
 	defer file.Close()
-	buffer := make([]byte, 256<<10)
-	for _, tensor := range s.header.Tensors {
-		sum := xxh3.New()
-		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, tensor.Offset, tensor.Bytes), buffer); err != nil {
-			return err
-		}
-		if checksum(sum) != s.header.Metadata[checksumKey+tensor.Name] {
-			return fmt.Errorf("%s fails its checksum: copy the file again", tensor.Name)
-		}
-	}
-	return nil
+	return verifyChecksums(file, s.header)
 }
 
 func (s *source) has(name string) bool {
