@@ -99,7 +99,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the release that wrote it", m.Layout, layout, salvageLayout)
 	}
 	if (m.Layout == salvageLayout) != (m.Salvage != nil) || m.Salvage != nil && len(m.Salvage.Partitions) != max(m.Partitions, 1) {
-		return nil, errors.New("it does not say where each partition was salvaged from")
+		return nil, fmt.Errorf("its layout is %d, which does not fit what it says of a salvage: copy the file again", m.Layout)
 	}
 	rest := m.Pieces
 	for _, table := range m.Tables {
