@@ -319,7 +319,7 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 		return nil
 	})
 
-	// The id lasts, and the old files are read under it.
+	// The id lasts, and the old files do not pass for damaged.
 	id := c.id()
 	for _, node := range c.Processes() {
 		node.Kill()

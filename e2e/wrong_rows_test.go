@@ -96,9 +96,6 @@ func TestAClientTakesNoAnswerThatHasPassedTheBoundOnItsWay(t *testing.T) {
 const foreignHost = "testdata/host-of-another-cluster"
 
 func TestAnUpgradedClusterServesNoRowOfAnotherClustersFolder(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.NoInit = true
 	c := start(t, plan)

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -62,6 +63,8 @@ type file struct {
 	schedule
 	// failure is why the last save failed, if it did.
 	failure error
+	// withoutID says that the folder has an earlier file that was not loaded; see legacy.go.
+	withoutID bool
 	// expired says that Expire has removed the file.
 	expired bool
 	log     logging
@@ -165,7 +168,11 @@ func (c *Cache) held() []*file {
 // Load fills a copy from its checkpoint, if there is a whole one, and from that checkpoint's log.
 func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	f := &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}}
-	err := ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
+	f.withoutID = c.savedWithoutID(p)
+	err := fs.ErrNotExist
+	if !f.withoutID {
+		err = ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
+	}
 	if err == nil {
 		c.replay(now, f)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -197,6 +204,7 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 		return false
 	}
 	next.attempted(now)
+	_ = c.setAsideIfWithoutID(next) // before its log is replaced; the save reports a failure
 	c.beginLog(now, next)
 	if c.save(next) {
 		c.commitLog(next)
@@ -228,7 +236,7 @@ func (c *Cache) Expire(now time.Duration) {
 	for _, f := range c.held() {
 		f.copy.Saved(math.MaxUint64)
 		changed, held := f.copy.Unsaved()
-		if !f.expired && f.outdated(now, c.target, changed, held) {
+		if !f.expired && !f.withoutID && f.outdated(now, c.target, changed, held) {
 			c.removeLogs(f)
 			err := c.folder.Remove(f.name)
 			f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
@@ -277,7 +285,7 @@ func (c *Cache) save(f *file) bool {
 
 func (c *Cache) write(f *file) (written uint64, err error) {
 	id := c.ClusterID() // before signing, so that no file has an id that the folder lacks
-	if err := c.sign(); err != nil {
+	if err := cmp.Or(c.sign(), c.setAsideIfWithoutID(f)); err != nil {
 		return 0, err
 	}
 	var frontier row.Version

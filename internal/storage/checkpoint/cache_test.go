@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -258,5 +259,30 @@ func TestAHostKeepsTheFileOfItsLastStopUntilThatIsOutOfDate(t *testing.T) {
 	n.Expire(targetsBetween * target)
 	if afterACrash() != 0 {
 		t.Fatal("the file is still there, and so is the row's old value")
+	}
+}
+
+func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
+	for _, id := range []clusterid.ID{clusterid.Legacy, clusterid.NewUpgraded([16]byte{2})} {
+		folder := disk.NewMemory()
+		old := start(t, disk.NewMemory(), owner)
+		old.write(9, rows)
+		save := func(w io.Writer) error { _, err := old.copy.Save(w); return err }
+		if err := errors.Join(disk.Sign(folder, owner), disk.WriteClusterID(folder, id), Write(folder, fileName(0), label(owner, clusterid.Legacy, 0), save)); err != nil {
+			t.Fatal(err)
+		}
+		n := start(t, folder, owner)
+		if version := n.version(t); version != 0 {
+			t.Errorf("%s: version %d was loaded", id, version)
+		}
+		n.write(1, rows)
+		n.Expire(10 * target)
+		n.SaveAll()
+		if err := Read(folder, asidePrefix+fileName(0), label(owner, clusterid.Legacy, 0), readFirstByte); err != nil {
+			t.Errorf("%s: the old file was not kept: %v", id, err)
+		}
+		if version := start(t, folder.Clone(), owner).version(t); id.Upgraded() && version != 1 {
+			t.Errorf("the new file has version %d", version)
+		}
 	}
 }

@@ -33,7 +33,7 @@ func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p parti
 	readAs := func(id clusterid.ID, load func(io.Reader) error) error {
 		return Read(folder, fileName(p), label(owner, id, p), load)
 	}
-	// An upgraded cluster's file keeps its old label until it is next saved. The first chunk shows which it has.
+	// An upgraded cluster's file keeps its old label until it is next saved, and a salvage may need it. The first chunk shows which it has.
 	if id.Upgraded() && errors.Is(readAs(id, readFirstByte), disk.ErrDamaged) {
 		id = clusterid.Legacy
 	}
