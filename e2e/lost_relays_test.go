@@ -217,9 +217,6 @@ func TestStatusCallsNoRelaySafeToStopWhileItsReplacementsAreDown(t *testing.T) {
 
 // Its rows were sent to another region, so no proof that this region is complete covers them.
 func TestARelaysFolderIsRefusedInAnotherRegion(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.Regions, plan.Copies, plan.TLS = []string{"asia", "europe"}, 0, false
 	c := start(t, plan)

@@ -217,7 +217,7 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Holds:   inFile.Held(cluster.Shape(), r.self.Name),
 		Folder:  folder,
 		Owner: disk.Identity{
-			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
+			Cluster: cluster.Cluster, Role: "relay", Node: r.self.Name, Region: options.Self.Site, Partitions: cluster.Partitions, Groups: cluster.Groups,
 		},
 		Port:  listener,
 		Pacer: r.pacer,

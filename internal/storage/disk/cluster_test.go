@@ -32,3 +32,14 @@ func TestAFolderWithDataNeverPassesForEmptyOrOld(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderKeepsTheFirstRegionThatItIsGiven(t *testing.T) {
+	folder, inEurope, inAsia := NewMemory(), owner, owner
+	inEurope.Region, inAsia.Region = "europe", "asia"
+	if err := errors.Join(Sign(folder, owner), Sign(folder, inEurope), Sign(folder, inEurope)); err != nil {
+		t.Fatal(err)
+	}
+	if err := Sign(folder, inAsia); !errors.Is(err, ErrForeign) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -37,6 +37,8 @@ type Identity struct {
 	Node       string `json:"node"`
 	Partitions int    `json:"partitions"`
 	Groups     int    `json:"groups"`
+	// Region is set for a relay, and absent from its folder until this release has signed that. A host's Node names its region.
+	Region string `json:"region,omitempty"`
 }
 
 type signature struct {
@@ -82,6 +84,10 @@ func Sign(folder FS, self Identity) error {
 		err = fmt.Errorf("%s is %w: if the folder is this node's, delete that file", IdentityFile, err)
 	case err == nil:
 		err = found.admit(self)
+		if err == nil && found.Region != self.Region {
+			found.Region = self.Region
+			err = Replace(folder, IdentityFile, found.writeTo)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("data folder %s: %w", folder, err)
@@ -98,7 +104,9 @@ func (s signature) admit(self Identity) error {
 		return fmt.Errorf("it belongs to cluster %q, not %q: %w", s.Cluster, self.Cluster, ErrForeign)
 	case s.Role != self.Role || s.Node != self.Node:
 		return fmt.Errorf("it belongs to %s %q, not %s %q: %w", s.Role, s.Node, self.Role, self.Node, ErrForeign)
-	case s.Identity != self:
+	case s.Region != "" && s.Region != self.Region:
+		return fmt.Errorf("it holds the rows of region %q, not %q: %w", s.Region, self.Region, ErrForeign)
+	case s.Partitions != self.Partitions || s.Groups != self.Groups:
 		return fmt.Errorf("it holds %d partitions in %d groups, not %d in %d, and a cluster's shape is fixed: restore partitions and groups, or %w",
 			s.Partitions, s.Groups, self.Partitions, self.Groups, ErrForeign)
 	}
