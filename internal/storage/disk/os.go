@@ -45,7 +45,14 @@ func (f osFolder) path(name string) string { return filepath.Join(string(f), nam
 
 func (f osFolder) Create(name string) (File, error) { return f.open(name, os.O_CREATE|os.O_TRUNC) }
 
-func (f osFolder) Open(name string) (File, error) { return f.open(name, 0) }
+// Open still reads a file that cannot be written, as on a volume that was mounted again read-only. Writes to it then fail.
+func (f osFolder) Open(name string) (File, error) {
+	file, err := f.open(name, 0)
+	if errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return readOnlyFolder{f}.Open(name)
+	}
+	return file, err
+}
 
 func (f osFolder) open(name string, flags int) (File, error) {
 	file, err := os.OpenFile(f.path(name), os.O_RDWR|flags, 0o640)
