@@ -64,6 +64,9 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 	if err == nil {
 		err = Sign(folder, self)
 	}
+	if errors.Is(err, ErrDamaged) && mendSignature(folder, self, id) {
+		err = nil
+	}
 	if err == nil {
 		err = WriteClusterID(folder, id)
 	}
@@ -71,6 +74,20 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 		return nil, id, errors.Join(err, lock.Close())
 	}
 	return lock, id, nil
+}
+
+// mendSignature writes a damaged identity again, if either of its two lines is still the one that self would have written.
+// That shows the folder to be this node's. With another member's log and votes, it could count as two.
+func mendSignature(folder FS, self Identity, id clusterid.ID) bool {
+	expected := signature{format, self, &id}
+	var whole bytes.Buffer
+	text, err := readIdentityFile(folder)
+	if err != nil || expected.writeTo(&whole) != nil {
+		return false
+	}
+	line, checksum, _ := bytes.Cut(bytes.TrimSpace(whole.Bytes()), []byte("\n"))
+	isOwn := bytes.Contains(text, line) || bytes.Contains(text, checksum)
+	return isOwn && Replace(folder, IdentityFile, expected.writeTo) == nil
 }
 
 // Sign checks that a folder is self's, and makes it so if it is nobody's.
@@ -124,13 +141,17 @@ func (s signature) writeTo(w io.Writer) error {
 
 func withChecksum(line []byte) []byte { return fmt.Appendf(nil, "%s\n%016x\n", line, xxh3.Hash(line)) }
 
-func readSignature(folder FS) (signature, error) {
+func readIdentityFile(folder FS) ([]byte, error) {
 	file, err := folder.Open(IdentityFile)
 	if err != nil {
-		return signature{}, err
+		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxIdentityBytes))
+	return io.ReadAll(io.LimitReader(file, maxIdentityBytes))
+}
+
+func readSignature(folder FS) (signature, error) {
+	text, err := readIdentityFile(folder)
 	if err != nil {
 		return signature{}, err
 	}
