@@ -171,7 +171,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 		if d.servers[host.Address] == nil {
 			connection, err := dial(trust.Host, host.Address, d.hostOptions())
 			if err != nil {
-				return err
+				continue // a host chooses its own address, and a bad one must not hide the other hosts
 			}
 			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions()}
 		}

@@ -208,9 +208,6 @@ func TestAHostCannotHideOtherHostsFromReaders(t *testing.T) {
 
 // No thief is needed. One real host is started with an address that is no URL: a systemd specifier that was not expanded.
 func TestOneHostsBadAddressStopsNoReader(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe")
 	listen, err := local.FreeAddress()
 	c.must(err)
