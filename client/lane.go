@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -142,7 +144,9 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 	for ctx.Err() == nil {
 		// The part that was refused has the error. The rest go on a new stream.
-		_ = leaders.Do(ctx, l.group, l.stream)
+		if err := leaders.Do(ctx, l.group, l.stream); status.Code(err) == codes.PermissionDenied {
+			l.failAll(err) // they would be refused alike, and perhaps before there is a stream to put them on
+		}
 		l.mu.Lock()
 		l.await(ctx, func() bool { return len(l.parts) > 0 })
 		l.mu.Unlock()
@@ -150,6 +154,14 @@ func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 	l.change(func() {
 		for l.closed = true; len(l.parts) > 0; {
 			l.remove(0, nil, errClosed)
+		}
+	})
+}
+
+func (l *lane) failAll(err error) {
+	l.change(func() {
+		for len(l.parts) > 0 {
+			l.remove(0, nil, err)
 		}
 	})
 }
