@@ -37,7 +37,7 @@ test-go: ## Run the tests that need only Go, most of them with the race detector
 mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
 	go run ./mutants $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
 
-audit: ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
+audit: .venv/.test ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
 	audit/run $(or $(CHECKOUT),.) $(or $(ONLY),all) $(FLAGS)
 
 test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail

@@ -25,6 +25,9 @@ var promises = map[string]string{
 	"order":      "P12 P16 P17",
 	"retry":      "P12",
 	"fencing":    "P13",
+	"late":       "P7 P56",
+	"export":     "P45",
+	"rescued":    "P1 P48 P57 P59",
 	"scan":       "P22",
 	"converge":   "P20",
 	"failover":   "P23",
@@ -59,6 +62,8 @@ func check(r *Record) *verdict {
 	v.checkRepeats()
 	v.checkHosts()
 	v.checkProbes()
+	v.checkCounts()
+	v.checkRescues()
 	v.checkBudgets()
 	v.checkFailover()
 	v.checkCalms()

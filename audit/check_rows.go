@@ -12,6 +12,9 @@ import (
 // era is what each override adds to the versions, or a multiple of it.
 const era = 10_000_000_000_000_000
 
+// handOver is the time allowed between a Reader accepting an answer and the audit noting it.
+const handOver = 500 * time.Millisecond
+
 // A write is one row of a batch.
 type write struct {
 	*Batch
@@ -272,6 +275,8 @@ func (v *verdict) checkHosts() {
 			}
 		} else if a.Kind == scan {
 			v.checkScan(a, h)
+		} else if a.Kind == export {
+			v.checkExport(a)
 		}
 	}
 
@@ -311,6 +316,8 @@ func (v *verdict) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 			checker = "deleted"
 		}
 		v.breach(checker, "%s answered %v for %s at %s, %s after %v was published", host, s, v.name(s.Row), seconds(a.Sent), seconds(age), lacks.Seen)
+	} else if arrived := a.Got - lacks.known; a.Kind == lookup && arrived > v.Bound+v.Lateness+handOver {
+		v.breach("late", "a Reader returned %s's answer %v for %s at %s, %s after %v was published", host, s, v.name(s.Row), seconds(a.Got), seconds(arrived), lacks.Seen)
 	}
 }
 

@@ -42,6 +42,10 @@ type layout struct {
 	target, bound   time.Duration
 	memory          string // feeds.memory
 	disks           bool   // Each node has an ext4 of its own, and can lose power.
+	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
+	ballast         int    // The rows of a further table. See ballast.go.
+	boundOff        bool   // The files say `bound: off`.
+	extraTable      int    // The dimension of a table that is in the files, but not in the model.
 }
 
 // change applies the flag --layout.
@@ -51,7 +55,7 @@ func (l *layout) change(list string) {
 		value := get(strconv.Atoi(text))
 		numbers := map[string]*int{"regions": &l.regions, "shards": &l.shards, "hosts": &l.hosts, "hostShards": &l.hostShards, "relays": &l.relays,
 			"origins": &l.origins, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
-		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks}
+		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python}
 		times := map[string]*time.Duration{"target": &l.target, "bound": &l.bound}
 		switch {
 		case numbers[name] != nil:
@@ -89,7 +93,8 @@ type node struct {
 
 	listed  atomic.Bool // In the configuration.
 	retired atomic.Bool
-	busy    sync.Mutex // Held by the fault that is using the node.
+	mayExit atomic.Bool // The documents say that it exits with an error now.
+	busy    sync.Mutex  // Held by the fault that is using the node.
 	process atomic.Pointer[process]
 	backups []string
 }
@@ -144,6 +149,7 @@ func (r *run) add(role string, site int, name string, s shard) *node {
 	r.mu.Unlock()
 	r.net.plug(name, n.ip)
 	must(os.Mkdir(r.disk(n), 0o755))
+	must(os.WriteFile(r.clock(n), make([]byte, 8), 0o644))
 	if r.layout.disks {
 		shell("truncate -s 2G %s.img; mkfs.ext4 -qF -J size=8 -N 20000 -E nodiscard,lazy_itable_init=1 %[1]s.img", r.disk(n))
 		r.mount(n)
@@ -207,13 +213,20 @@ func addresses(nodes []*node) (list []string) {
 func (r *run) configuration() string {
 	l := r.layout
 	var b strings.Builder
-	fmt.Fprintf(&b, "cluster: audit\npartitions: %d\ngroups: %d\nstaleness: {target: %v, bound: %v}\n", partitions, groups, l.target, l.bound)
+	bound := l.bound.String()
+	if l.boundOff {
+		bound = "off"
+	}
+	fmt.Fprintf(&b, "cluster: audit\npartitions: %d\ngroups: %d\nstaleness: {target: %v, bound: %v}\n", partitions, groups, l.target, bound)
 	if l.memory != "" {
 		fmt.Fprintf(&b, "feeds: {memory: %s}\n", l.memory)
 	}
 	b.WriteString("tables:\n")
 	for _, t := range r.model.tables {
 		fmt.Fprintf(&b, "  - %s\n", t.yaml())
+	}
+	if l.extraTable > 0 {
+		fmt.Fprintf(&b, "  - {name: extra, format: fp32, dimension: %d}\n", l.extraTable)
 	}
 	list := func(site int, indent string) {
 		for _, n := range r.find(site) {
@@ -277,14 +290,16 @@ func (r *run) start(nodes ...*node) {
 		fmt.Fprintf(log, "--- started at %s\n", seconds(r.now()))
 		p := &process{cmd: exec.Command("nsenter", args...), started: time.Now(), ended: make(chan struct{})}
 		p.cmd.Stdout, p.cmd.Stderr = log, log
-		p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+		p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "AUDIT_CLOCK="+r.clock(n))
 		must(p.cmd.Start())
 		log.Close()
 		n.process.Store(p)
 		r.logf("start %s", n)
 		go func() {
 			err := p.cmd.Wait()
-			if !p.doomed.Load() {
+			if n.mayExit.Load() && p.cmd.ProcessState.ExitCode() > 0 {
+				r.logf("%s exited (%v): %s", n, err, lastLine(log.Name()))
+			} else if !p.doomed.Load() {
 				r.crashed("%s exited by itself at %s (%v): %s", n, seconds(r.now()), err, lastLine(log.Name()))
 			}
 			close(p.ended)
@@ -331,10 +346,21 @@ func (r *run) end(s syscall.Signal, nodes ...*node) {
 
 // command runs a freshet command as the operator. It returns "" if that succeeds, and else what it said.
 func (r *run) command(limit time.Duration, args ...string) string {
+	return r.commandAt(nil, limit, args...)
+}
+
+// commandAt runs the command on a node's machine, so that it is on that node's side of a cut. Nil is the clients' machine.
+func (r *run) commandAt(n *node, limit time.Duration, args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	full := append(slices.Clone(args), "--config", r.path("freshet.yaml"), "--tls", r.path("certs", "operator"))
-	output, err := exec.CommandContext(ctx, r.freshet, full...).CombinedOutput()
+	full := slices.Concat([]string{r.freshet}, args, []string{"--config", r.path("freshet.yaml")})
+	if args[0] != "salvage" {
+		full = append(full, "--tls", r.path("certs", "operator"))
+	}
+	if n != nil {
+		full = append([]string{"nsenter", "--net=/run/netns/" + n.name}, full...)
+	}
+	output, err := exec.CommandContext(ctx, full[0], full[1:]...).CombinedOutput()
 	r.logf("freshet %s: %v\n%s", strings.Join(args, " "), err, output)
 	if err != nil {
 		return fmt.Sprintf("%v: %s", err, output)

@@ -158,6 +158,27 @@ func (r *run) lag(from, to int, by time.Duration) (end func()) {
 	return r.ending("lag", sites[from], func() { r.net.lags[from][to].Store(0) })
 }
 
+// fill takes all the room that is left on a node's disk. An origin node may then exit, and is started again at the end.
+func (r *run) fill(n *node) (end func()) {
+	r.fault("full-disk", n)
+	n.mayExit.Store(n.role == "origin")
+	filler := get(os.Create(filepath.Join(r.disk(n), "filler")))
+	defer filler.Close()
+	for size, step := int64(0), int64(1<<30); step >= 4096; {
+		if syscall.Fallocate(int(filler.Fd()), 0, size, step) == nil {
+			size += step
+		} else {
+			step /= 2
+		}
+	}
+	return r.ending("full disk", n, func() {
+		shell("rm -f %s; sync -f %s", filler.Name(), r.disk(n))
+		time.Sleep(time.Second) // One that has just failed may still be exiting.
+		n.mayExit.Store(false)
+		r.start(n)
+	})
+}
+
 // backUp copies the folders of nodes as of one moment, while they are stopped.
 func (r *run) backUp(nodes ...*node) {
 	signal(syscall.SIGSTOP, nodes...)

@@ -6,6 +6,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ const (
 )
 
 // These flags are passed on to each sandbox as they are.
-var known, changes string
+var known, changes, checkout, interpreter string
 
 func main() {
 	flags := flag.NewFlagSet("audit", flag.ExitOnError)
@@ -39,17 +40,20 @@ func main() {
 	freshet := flags.String("freshet", "freshet", "the program under audit")
 	flags.StringVar(&known, "known", "", "checkers, with commas between, whose breaches fail no run")
 	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
+	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
+	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
 	inside := flags.Bool("inside", false, "play one scenario, in namespaces that are already private")
 	if len(os.Args) < 2 {
 		fatal("give a scenario, all, list, or a record.gz to check again")
 	}
 	what := os.Args[1]
 	flags.Parse(os.Args[2:])
+	interpreter = cmp.Or(interpreter, filepath.Join(checkout, ".venv", "bin", "python"))
 
 	switch {
 	case what == "list":
 		for _, s := range scenarios {
-			fmt.Printf("%-16s %s\n", s.name, s.about)
+			fmt.Printf("%-20s %s\n", s.name, s.about)
 		}
 	case strings.HasSuffix(what, ".gz"):
 		os.Exit(check(loadRecord(what)).print(os.Stdout))
@@ -76,6 +80,9 @@ func choose(names string) (chosen []scenario) {
 
 // playAll plays each scenario in a sandbox of its own, and returns the exit status.
 func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out string) int {
+	if slices.ContainsFunc(chosen, func(s scenario) bool { return s.clocks }) {
+		buildWithSteppedClock(freshet + "-stepped")
+	}
 	fmt.Printf("seed %d: %d runs, %d at a time, kept in %s\n", seed, len(chosen)*rounds, jobs, out)
 	var (
 		mu       sync.Mutex
@@ -115,10 +122,14 @@ func sandbox(s scenario, seed uint64, freshet, out string) (report []byte, statu
 	runtime.LockOSThread() // Pdeathsig follows the thread.
 	defer runtime.UnlockOSThread()
 	must(os.MkdirAll(out, 0o755))
+	if s.clocks {
+		freshet += "-stepped"
+	}
 	dir := get(filepath.Abs(get(os.MkdirTemp(out, fmt.Sprintf("%s-%d-", s.name, seed)))))
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "== %s --seed %d %s (%s)\n", s.name, seed, changes, filepath.Base(dir))
-	cmd := exec.Command(get(os.Executable()), s.name, "--inside", "--seed", fmt.Sprint(seed), "--freshet", freshet, "--out", dir, "--known", known, "--layout", changes)
+	cmd := exec.Command(get(os.Executable()), s.name, "--inside", "--seed", fmt.Sprint(seed), "--freshet", freshet, "--out", dir, "--known", known, "--layout", changes,
+		"--checkout", checkout, "--python", interpreter)
 	cmd.Stdout, cmd.Stderr = &output, &output
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:   syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,

@@ -26,6 +26,7 @@ const (
 	stepTable
 	autoTable
 	denseTable
+	ballastTable // Only in some scenarios.
 )
 
 // The last rows of the exact table are deleted one by one, and never written again.
@@ -64,7 +65,7 @@ type model struct {
 	weights [][]float32
 }
 
-func newModel(random *rand.Rand) *model {
+func newModel(random *rand.Rand, ballast bool) *model {
 	m := &model{tables: []table{
 		pick(random, []table{
 			{name: "exact", format: "fp16", precision: "exact", dimension: 48, rows: 8000},
@@ -75,6 +76,9 @@ func newModel(random *rand.Rand) *model {
 		{name: "steered", format: pick(random, []string{"fp16", "bf16"}), precision: "auto", dimension: 32, rows: 2500},
 		{name: "layers", format: "fp32", rows: 4},
 	}}
+	if ballast {
+		m.tables = append(m.tables, table{name: "ballast", format: "fp32", precision: "exact", dimension: 1, rows: ballastSample})
+	}
 	m.cells = make([][partitions][]int32, len(m.tables))
 	for index := range m.tables {
 		t := &m.tables[index]

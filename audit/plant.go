@@ -48,6 +48,26 @@ var plants = []plant{
 		}
 		answer(r, aHost, t.superseded(first).known+r.Bound+10*time.Millisecond, first)
 	}},
+	{"late", "a fresh answer that is past the bound when a Reader returns it", func(r *Record, t *verdict) {
+		facts := t.facts[hotRow(t)]
+		answer(r, aHost, facts[len(facts)-2].known, facts[len(facts)-2].Seen)
+		r.Answers[len(r.Answers)-1].Got = facts[len(facts)-1].known + r.Bound + r.Lateness + handOver + 10*time.Millisecond
+	}},
+	{"export", "an export that lacks rows", func(r *Record, t *verdict) {
+		r.Answers = append(r.Answers, Answer{Kind: export, Sent: r.Settled, Got: r.Settled, Rows: []Seen{lastFact(t, hotRow(t)).Seen}})
+	}},
+	{"durable", "an export with the previous version of a row", func(r *Record, t *verdict) {
+		facts := t.facts[hotRow(t)]
+		r.Answers = append(r.Answers, Answer{Kind: export, Sent: r.Settled, Got: r.Settled, Rows: []Seen{facts[len(facts)-2].Seen}})
+	}},
+	{"rescued", "a rescue that leaves the previous value of a row, under a new version", func(r *Record, t *verdict) {
+		facts := t.facts[hotRow(t)]
+		after := make([]Seen, len(r.Rows))
+		after[hotRow(t)] = Seen{hotRow(t), era, facts[len(facts)-2].Hash}
+		r.Losses = append(r.Losses, Span{0, never})
+		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{facts[len(facts)-1].Seen}, after})
+	}},
+	{"deleted", "a count with a deleted row", func(r *Record, t *verdict) { r.Counts = append(r.Counts, Count{Host: aHost, Deleted: 1}) }},
 	{"deleted", "a deleted row that returns", func(r *Record, t *verdict) {
 		i := slices.IndexFunc(t.facts, func(f []fact) bool { return len(f) == 2 && found(f[0].Seen) && !found(f[1].Seen) })
 		answer(r, aHost, r.Settled+time.Hour, t.facts[i][0].Seen)

@@ -34,9 +34,11 @@ type run struct {
 	model                 *model
 	net                   *network
 	timeline              *os.File
+	python                *python // Nil unless the layout has Python clients.
 
 	ctx          context.Context // Ends the readers.
 	readers      sync.WaitGroup
+	stopRankers  func()
 	stopWriters  func()
 	acknowledged sync.Map     // By writer, when the last batch to be acknowledged was sent.
 	answered     sync.Map     // By region, when the Reader's last whole answer was asked for.
@@ -60,8 +62,9 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r := &run{seed: seed, freshet: freshet, out: out, scratch: filepath.Join(out, "scratch"), began: time.Now(),
 		latest: map[int][]Seen{}, streams: map[string]uint64{}}
 	r.random = r.stream(s.name)
-	r.layout, r.model = s.layout(r.random), newModel(r.random)
+	r.layout = s.layout(r.random)
 	r.layout.change(changes)
+	r.model = newModel(r.random, r.layout.ballast > 0)
 	r.model.layer = r.layout.layer
 	r.timeline = get(os.Create(filepath.Join(out, "timeline.txt")))
 	var stopReaders func()
@@ -73,6 +76,7 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.settle()
 
 	stopReaders()
+	r.stopRankers()
 	r.readers.Wait()
 	r.end(syscall.SIGKILL, r.find(anySite)...)
 	r.readLogs()
@@ -115,6 +119,9 @@ func (r *run) begin() {
 			}
 		}
 	}
+	if l.python {
+		r.python = r.startPython()
+	}
 	r.readers.Go(r.sampleLinks)
 	r.setBudget(wideBudget, 0)
 	r.start(r.find(anySite)...)
@@ -128,9 +135,7 @@ func (r *run) begin() {
 		fatal("the cluster did not begin: %s", r.record.Waits[len(r.record.Waits)-1].Missing)
 	}
 	r.changeBudget(l.budget, l.egress)
-	for site := 1; site <= l.regions; site++ {
-		r.readers.Go(func() { r.rank(site) })
-	}
+	r.startRankers()
 	r.startWriters()
 	time.Sleep(15 * time.Second)
 }
@@ -269,7 +274,10 @@ func (r *run) awaitReady(promise string, limit time.Duration, nodes ...*node) bo
 func (r *run) awaitPublishes(promise string, limit time.Duration) bool {
 	from := r.now()
 	return r.await("each writer is acknowledged", promise, limit, func() string {
-		for _, writer := range []string{"replaced", "lasting", "by-hand"} {
+		for _, writer := range []string{"replaced", "lasting", "by-hand", "python"} {
+			if writer == "python" && r.python == nil {
+				continue
+			}
 			if sent, ok := r.acknowledged.Load(writer); !ok || sent.(moment) < from {
 				return writer + " was not"
 			}
@@ -330,6 +338,13 @@ func (r *run) readLogs() {
 			r.crashed("%s logged %s", n, bytes.TrimSpace(line))
 		}
 	}
+}
+
+// inBackground begins some work, and returns a function that waits for it.
+func (r *run) inBackground(work func()) (wait func()) {
+	var running sync.WaitGroup
+	running.Go(work)
+	return running.Wait
 }
 
 func (r *run) update(change func(*Record)) {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -191,7 +192,7 @@ func (r *run) scanHost(n *node) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
-		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(len(r.model.tables)), Sent: r.now()}
+		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(ballastTable), Sent: r.now()}
 		request := &freshetv1.ScanRequest{Table: r.model.tables[a.Table].name, PageSize: 500}
 		for {
 			page, err := freshetv1.NewLookupServiceClient(l).Scan(ctx, request)
@@ -266,15 +267,34 @@ func (r *run) readOrigin(l *line, table, p int) bool {
 	return true
 }
 
-// rank looks up mostly hot rows through the Go Reader, as a ranker would. It keeps one Reader for the whole run.
-func (r *run) rank(site int) {
+// startRankers starts a ranker in each region for each client.
+func (r *run) startRankers() {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var rankers sync.WaitGroup
+	for site := 1; site <= r.layout.regions; site++ {
+		rankers.Go(func() { r.rank(ctx, site, r.goReader(site, 3*time.Second)) })
+		if r.python != nil {
+			lookUp := r.pythonReader(site, 3*time.Second)
+			rankers.Go(func() { r.rank(ctx, site, lookUp) })
+		}
+	}
+	r.stopRankers = func() { cancel(); rankers.Wait() }
+}
+
+// rank looks up mostly hot rows through a Reader, as a ranker would. It keeps one Reader for the whole run.
+func (r *run) rank(ctx context.Context, site int, lookUp func(table int, rows []int32)) {
 	random := r.stream("ranker " + sites[site])
-	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader")))
-	defer reader.Close()
-	for sleep(r.ctx, 50*time.Millisecond) {
+	for sleep(ctx, 50*time.Millisecond) {
 		table := pick(random, []int{exactTable, exactTable, stepTable, autoTable})
-		rows := r.model.draw(random, table, 60)
-		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		lookUp(table, r.model.draw(random, table, 60))
+	}
+}
+
+// goReader opens a Go Reader, and returns a function that makes and records one lookup.
+func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
+	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader")))
+	return func(table int, rows []int32) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		sent := r.now()
 		result, err := reader.Lookup(ctx, r.model.tables[table].name, r.model.ids(rows))
 		got := r.now()

@@ -29,6 +29,8 @@ type Record struct {
 	Refusals []Refusal
 	Probes   []Probe
 	Failures []Failure
+	Counts   []Count
+	Rescues  []Rescue
 
 	Senders []Sender
 	Samples []Sample
@@ -99,10 +101,12 @@ type Kind int
 const (
 	// A sweep asks for all rows of a table and partition. Its Rows are those that differ from the last such answer.
 	sweep Kind = iota
-	// A lookup came through the Go Reader.
+	// A lookup came through a Reader.
 	lookup
 	// A scan is a whole scan of a table.
 	scan
+	// An export has the live rows of all tables, from the files of `freshet export`.
+	export
 )
 
 type Answer struct {
@@ -138,6 +142,21 @@ type Failure struct {
 	Sent, Got  moment
 	Partitions []int
 	Err        string
+}
+
+// A Count is a whole scan of the ballast, more than a bound after its last change.
+type Count struct {
+	Host             int
+	Sent             moment
+	Deleted, Missing int // Rows that should not have been there, and that should have.
+}
+
+// A Rescue compares every row that some surviving copy held, before the operator acted, with the origin afterwards.
+type Rescue struct {
+	Holder string
+	At     moment // When Kept was taken.
+	Kept   []Seen
+	After  []Seen // By row.
 }
 
 // A Sender is a kernel counter of what one node sends to another site.

@@ -17,6 +17,7 @@ type scenario struct {
 	name, about string
 	layout      func(*rand.Rand) layout
 	play        func(*run)
+	clocks      bool // It steps wall clocks.
 	plant       bool // If all held, plant false entries in its record.
 }
 
@@ -93,6 +94,26 @@ var scenarios = []scenario{
 	{name: "restore-host", about: "the origin is restored and the relays lose their folders; a plain host crashes, and keeps its own", layout: with(direct, small, longBound), play: restoreHost},
 	{name: "tables", about: "a table is dropped and used again, and precisions change, while nodes come back on old folders", layout: with(either, shortBound), play: tables},
 	{name: "budgets", about: "budgets are lowered and raised while nodes restart", layout: either, play: budgets},
+	{name: "restore-salvage", about: "the origin is restored; a region's rows are salvaged, and imported after the override", layout: with(either, small, longBound), play: keepRegionsRows(salvageOverrideImport)},
+	{name: "restore-import", about: "the origin is restored; a region's rows are salvaged, and imported before the override", layout: with(either, small, longBound), play: keepRegionsRows(salvageImportOverride)},
+	{name: "restore-aside", about: "the origin is restored and overridden; the rows that a region set aside are imported", layout: with(either, small, longBound), play: keepRegionsRows(overrideSalvageImport)},
+	{name: "restore-catalog", about: "a restore loses a bound of off and a table's shape; after the override the regions must go by the origin's", layout: with(either, small, quick), play: restoreCatalog},
+	{name: "begin-again", about: "the origin's volumes are not mounted, and later gone; a new cluster is loaded from a region's salvaged rows", layout: with(either, small, longBound), play: beginAgain},
+	{name: "newer-folders", about: "the origin is started on a backup, and goes back to its newer folders node by node", layout: with(either, small, threeOrigins, shortBound), play: newerFolders},
+	{name: "lost-history", about: "the member that an override left out returns, and must then count as a disk", layout: with(either, small, threeOrigins, longBound), play: lostHistory},
+	{name: "override-cut", about: "an override is given behind a cut, while the majority goes on; nothing may be lost", layout: with(either, small, threeOrigins, longBound), play: overrideBehindCut},
+	{name: "override-loading", about: "an override is given while the node with every row is loading; nothing may be lost", layout: with(direct, threeOrigins, longBound, ballast(1_500_000)), play: overrideLoading},
+	{name: "override-intact", about: "an intact origin disk returns after an override, and its rows must come back", layout: with(either, small, threeOrigins, disks, longBound), play: overrideIntactDisk},
+	{name: "override-ahead", about: "two origin disks are lost while a region has their rows, which an override must not destroy", layout: with(either, small, threeOrigins, longBound), play: overrideRegionAhead},
+	{name: "override-relays", about: "an override loses a change of relays; the region must keep those that it has", layout: with(either, small, threeOrigins, quick), play: overrideRelays},
+	{name: "bulk-delete", about: "most of a large table is deleted behind a cut, and the regions are catching up when the tombstones expire", layout: with(direct, threeRegions, threeOrigins, twoServingRelays, bulky, ballast(2_000_000)), play: bulkDelete},
+	{name: "bulk-delete-chaos", about: "most of a large table is deleted on full links, while nodes restart on old folders", layout: with(either, bulky, ballast(600_000)), play: bulkDeleteInChaos},
+	{name: "snapshots", about: "exports and imports are interrupted and run again, while origin nodes fail", layout: with(either, small, longBound), play: snapshots},
+	{name: "late-answers", about: "answers are held up on their way to patient Go and Python Readers, as a region nears the bound", layout: with(direct, small, shortBound, spare, withPython), play: lateAnswers},
+	{name: "python", about: "all kinds of fault at once, with a Python Publisher and Python Readers", layout: with(either, small, disks, withPython), play: chaos},
+	{name: "python-rolling", about: "every node is restarted in turn, and no Python call may fail either", layout: with(either, roomyBound, small, withPython), play: rolling},
+	{name: "clocks", about: "wall clocks are stepped by seconds to days, while leaders change and regions are cut off past the bound", layout: with(either, shortBound), play: clocks, clocks: true},
+	{name: "full-disks", about: "disks fill up; first one at a time, when no call may fail, and then among losses of power", layout: with(either, small, disks, threeOrigins, quick), play: fullDisks},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
@@ -176,6 +197,11 @@ func quick(l *layout) {
 	l.target, l.bound, l.budget, l.egress = 10*second, 35*second, l.budget*3/2, l.egress*3/2
 }
 
+// bulky leaves time for a checkpoint within two bounds, so that tombstones expire on time.
+func bulky(l *layout) { l.target, l.bound, l.load, l.egress, l.memory = 8*second, 18*second, 20, 0, "" }
+
+func withPython(l *layout) { l.python, l.load = true, l.load*4/5 }
+
 func longBound(l *layout)  { l.bound = 150 * second }
 func tightBound(l *layout) { l.bound = 30 * second }
 
@@ -256,6 +282,66 @@ func slowLink(r *run) {
 	end := r.slow(from, to, 10+r.random.IntN(60))
 	r.chaos(length*3/4, 8, []mischief{restart("host", "relay"), restart("origin")})
 	end()
+}
+
+// lateAnswers cuts a region off, and holds up all that its hosts send to clients from just before the bound until well after.
+func lateAnswers(r *run) {
+	for site := 1; site <= r.layout.regions; site++ {
+		readers := []func(int, []int32){r.goReader(site, time.Minute), r.pythonReader(site, time.Minute)}
+		for range 2 {
+			mends := []func(){r.cut(r.find(site), r.abroad(site))}
+			var lookups sync.WaitGroup
+			lookUp := func(d time.Duration) {
+				for until := time.Now().Add(d); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+					for _, reader := range readers {
+						rows := r.model.draw(r.random, exactTable, 10)
+						lookups.Go(func() { reader(exactTable, rows) })
+					}
+				}
+			}
+			lookUp(r.layout.bound - between(r.random, 2, 4))
+			for _, n := range r.find(site) {
+				mends = append(mends, r.mute(n))
+			}
+			lookUp(second)
+			hold(between(r.random, 3, 5), mends...)
+			lookups.Wait()
+			r.recover()
+			time.Sleep(3 * second)
+		}
+	}
+}
+
+// clocks keeps within the week by which docs/security.md lets a clock be behind.
+func clocks(r *run) {
+	step := func(roles ...string) mischief {
+		return func(r *run, random *rand.Rand) {
+			size := pick(random, []time.Duration{0, 3 * second, 25 * second, time.Hour, 72 * time.Hour})
+			r.stepClock(pick(random, r.find(anySite, roles...)), size*pick(random, []time.Duration{-1, 1}))
+		}
+	}
+	r.chaos(length, 2, []mischief{step("origin")}, []mischief{step("relay", "host")},
+		[]mischief{restart("origin"), restart("origin"), restartOrigin, badFolder("origin")}, []mischief{island, tangle, badFolder("relay", "host")})
+}
+
+// fullDisks follows docs/origin.md, "Failures", and docs/runbook.md, "FreshetNodeTrouble".
+func fullDisks(r *run) {
+	served, published := r.served("P31"), r.published("P31", 10*second)
+	site := r.anyRegion(r.random)
+	hold(r.layout.bound+5*second, r.fill(pick(r.random, r.origins())), r.fill(pick(r.random, r.find(site, "relay"))), r.fill(pick(r.random, r.find(site, "host"))), served, published)
+	r.recover()
+	full := func(roles ...string) mischief {
+		return func(r *run, random *rand.Rand) {
+			n := pick(random, r.find(anySite, roles...))
+			using(one(n), func() {
+				end := r.fill(n)
+				time.Sleep(between(random, 1, 10))
+				r.down(random, n)()
+				hold(between(random, 1, 8), end)
+			})
+		}
+	}
+	r.chaos(length*3/4, 2, []mischief{full("origin")}, []mischief{full("origin"), cutPower("origin")}, []mischief{full("relay", "host")}, []mischief{full("relay"), tangle})
 }
 
 // rolling follows docs/guide.md, "Upgrade".

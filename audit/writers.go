@@ -25,6 +25,9 @@ func (r *run) startWriters() {
 	writers.Go(func() { r.train(ctx, "replaced", 10, 40) })
 	writers.Go(func() { r.train(ctx, "lasting", 3600, 3600) })
 	writers.Go(func() { r.trainByHand(ctx, "by-hand") })
+	if r.python != nil {
+		writers.Go(func() { r.trainInPython(ctx, "python") })
+	}
 	r.stopWriters = func() { cancel(); writers.Wait() }
 }
 
@@ -123,6 +126,7 @@ func (r *run) load() {
 	p := get(client.NewPublisher(ctx, addresses(r.origins()), "loader", r.as("trainer")))
 	defer p.Close()
 	epoch, random, sequence := r.opened("loader"), r.stream("loader"), 0
+	r.loadBallast(ctx, p)
 	for index, t := range r.model.tables {
 		var rows []int32
 		for i := range t.rows {

@@ -1,0 +1,69 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// checkExport checks that no row appears twice, and that each row which is missing may have been absent during the export.
+// Those that are there are checked like any other answer of the origin.
+func (v *verdict) checkExport(a Answer) {
+	seen := make([]bool, len(v.Rows))
+	for _, s := range a.Rows {
+		if seen[s.Row] {
+			v.breach("export", "the export at %s had %s twice", seconds(a.Sent), v.name(s.Row))
+		}
+		seen[s.Row] = true
+	}
+	for row, facts := range v.facts {
+		var last fact
+		for _, f := range facts {
+			if f.known < a.Sent && !f.unsure {
+				last = f
+			}
+		}
+		mayHaveDeleted := func(w write) bool {
+			return w.hash == 0 && w.Sent < a.Got && (w.version > last.Version || !w.acked && w.fencedAt >= last.sent)
+		}
+		if !seen[row] && last.Hash != 0 && !slices.ContainsFunc(v.writes[row], mayHaveDeleted) {
+			v.breach("export", "the export at %s lacked %s, which was %v by %s", seconds(a.Sent), v.name(int32(row)), last.Seen, seconds(last.known))
+		}
+	}
+}
+
+// checkRescues goes by values, since a rescue gives new versions. No span of Losses excuses anything here.
+func (v *verdict) checkRescues() {
+	for _, rescue := range v.Rescues {
+		for _, kept := range rescue.Kept {
+			after := rescue.After[kept.Row]
+			later := func(w write) bool {
+				return w.hash == after.Hash && (w.version > kept.Version || w.Done > rescue.At || !w.acked && w.Done >= v.sentAt(kept)-time.Second)
+			}
+			if after.Hash != kept.Hash && !slices.ContainsFunc(v.writes[kept.Row], later) {
+				v.breach("rescued", "%s had %v for %s at %s, but afterwards the origin had %v, which is no later write",
+					rescue.Holder, kept, v.name(kept.Row), seconds(rescue.At), after)
+			}
+		}
+	}
+}
+
+// sentAt returns a moment before which a state had not been published.
+func (v *verdict) sentAt(s Seen) moment {
+	if i, _ := v.find(s.Row, s.Version+1); i > 0 && v.facts[s.Row][i-1].Hash == s.Hash {
+		return v.facts[s.Row][i-1].sent
+	}
+	return 0
+}
+
+func (v *verdict) checkCounts() {
+	for _, c := range v.Counts {
+		if c.Deleted > 0 {
+			v.breach("deleted", "%s's scan at %s had %d rows that were deleted more than a bound before", v.Hosts[c.Host].Name, seconds(c.Sent), c.Deleted)
+		}
+		if c.Missing != 0 {
+			v.breach("scan", "%s's scan at %s was short of %d rows that were never deleted", v.Hosts[c.Host].Name, seconds(c.Sent), c.Missing)
+		}
+	}
+}

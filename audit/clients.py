@@ -1,0 +1,86 @@
+"""Lends the Python client to the audit. Each line in is a call, and each line out is the outcome of one.
+
+The audit takes all times itself, before a call is written and after its outcome is read. See python.go.
+"""
+
+import base64
+import json
+import sys
+import threading
+
+import freshet
+import numpy as np
+
+output = threading.Lock()
+clients = {}
+batches = {}
+
+
+def text(values):
+    return base64.b64encode(values.tobytes()).decode()
+
+
+def open_publisher(call):
+    clients[call["Client"]] = freshet.Publisher(
+        call["Addresses"], call["Writer"], tls=call["TLS"], timeout=call["Timeout"]
+    )
+
+
+def open_reader(call):
+    clients[call["Client"]] = freshet.Reader(call["Addresses"], tls=call["TLS"], timeout=call["Timeout"])
+
+
+def close(call):
+    clients.pop(call["Client"]).close()
+
+
+def prepare(call):
+    """Rounds a batch, so that the audit knows its bytes before it is sent."""
+    publisher, ids = clients[call["Client"]], np.array(call["IDs"], np.uint64)
+    weights = np.array(call["Weights"], np.float32).reshape(len(ids), -1)
+    batch = publisher.round(call["Table"], ids, weights)
+    batches[call["Client"]] = batch
+    return {"Values": text(batch.values)}
+
+
+def submit(call):
+    """Queues the prepared batch, and returns the function that waits for it."""
+    receipt = clients[call["Client"]].submit_batch(batches.pop(call["Client"]))
+    return lambda: {"Versions": receipt.wait().tolist()}
+
+
+def delete(call):
+    return {"Versions": clients[call["Client"]].delete(call["Table"], np.array(call["IDs"], np.uint64)).tolist()}
+
+
+def lookup(call):
+    outcome = {}
+    try:
+        rows = clients[call["Client"]].lookup(call["Table"], np.array(call["IDs"], np.uint64))
+    except freshet.UnansweredError as error:
+        rows, outcome["Err"] = error.rows, "; ".join(map(str, error.failures))
+    return outcome | {
+        "Values": text(rows.values),
+        "Versions": rows.versions.tolist(),
+        "Found": rows.found.tolist(),
+        "Answered": rows.answered.tolist(),
+    }
+
+
+def reply(call, work):
+    """Reports the outcome of work. If that is a function, it reports twice: at once, and when that has returned."""
+    try:
+        outcome = work() or {}
+    except Exception as error:
+        expected = isinstance(error, (freshet.FreshetError, TimeoutError))
+        outcome = {"Err": repr(error), "Fenced": isinstance(error, freshet.FencedError), "Unexpected": not expected}
+    with output:
+        print(json.dumps({"Call": call["Call"], **({"More": True} if callable(outcome) else outcome)}), flush=True)
+    if callable(outcome):
+        reply(call, outcome)
+
+
+operations = {f.__name__: f for f in (open_publisher, open_reader, close, prepare, submit, delete, lookup)}
+for line in sys.stdin:
+    call = json.loads(line)
+    threading.Thread(target=reply, args=(call, lambda c=call: operations[c["Op"]](c)), daemon=True).start()

@@ -1,0 +1,503 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+)
+
+// This file has the scenarios in which a restore or an override must keep rows that some copy still holds.
+// Each takes note of those rows before the operator acts, and compares all of them with the origin afterwards.
+
+// acknowledgedRows returns the last acknowledged state of every row.
+func (r *run) acknowledgedRows() Rescue {
+	rescue := Rescue{Holder: "a trainer's receipt", At: r.now()}
+	r.update(func(record *Record) {
+		for _, b := range record.Batches {
+			for i, version := range b.Versions {
+				rescue.Kept = append(rescue.Kept, Seen{b.Rows[i], version, b.Hashes[i]})
+			}
+		}
+	})
+	rescue.Kept = newest(rescue.Kept)
+	return rescue
+}
+
+// servedRows returns what a salvage of some nodes must bring back: the newest value of every row that one of them has served.
+// Rows that they know to be deleted are left out, since the import of a salvage deletes nothing.
+func (r *run) servedRows(nodes ...*node) Rescue {
+	rescue := Rescue{Holder: fmt.Sprint("one of ", nodes), At: r.now()}
+	r.update(func(*Record) {
+		for _, n := range nodes {
+			if n.serves() {
+				rescue.Kept = append(rescue.Kept, r.latest[n.host]...)
+			}
+		}
+	})
+	rescue.Kept = slices.DeleteFunc(newest(rescue.Kept), func(s Seen) bool { return !found(s) })
+	return rescue
+}
+
+func newest(states []Seen) []Seen {
+	byRow := map[int32]Seen{}
+	for _, s := range states {
+		if s.Version > byRow[s.Row].Version {
+			byRow[s.Row] = s
+		}
+	}
+	return slices.SortedFunc(maps.Values(byRow), func(a, b Seen) int { return int(a.Row - b.Row) })
+}
+
+// mustHaveKept reads every row of the origin. Each must be as it was in those rescues, or have been written since.
+func (r *run) mustHaveKept(rescues ...Rescue) {
+	after := r.awaitCensus()
+	for _, rescue := range rescues {
+		if rescue.After = after; after != nil {
+			r.logf("%d rows that %s had are compared with the origin", len(rescue.Kept), rescue.Holder)
+			r.update(func(record *Record) { record.Rescues = append(record.Rescues, rescue) })
+		}
+	}
+}
+
+// succeed runs a command until it succeeds.
+func (r *run) succeed(promise string, args ...string) bool {
+	return r.await("freshet "+args[0]+" succeeds", promise, 20*second, func() string { return r.command(limit, args...) })
+}
+
+// overridden notes that rows may have new versions from now on. The trainers must have stopped.
+func (r *run) overridden() {
+	end := r.now()
+	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
+}
+
+// overrideAlone is acceptLoss while no trainer runs.
+func (r *run) overrideAlone() {
+	r.fault("override")
+	r.succeed("P33", "override", "--accept-data-loss")
+	r.overridden()
+}
+
+// salvage writes a snapshot of some folders, and returns where it is.
+func (r *run) salvage(folders []string, flags ...string) string {
+	r.fault("salvage", len(folders), "folders")
+	rescued := r.path(fmt.Sprint("rescued-", r.now().Milliseconds()))
+	r.succeed("P48", append([]string{"salvage", rescued, "--data", strings.Join(folders, ",")}, flags...)...)
+	return rescued
+}
+
+// salvageStopped stops some nodes, salvages their folders in any order, and starts them again.
+func (r *run) salvageStopped(nodes []*node) string {
+	defer r.stop(nodes...)()
+	var folders []string
+	for _, n := range shuffled(r.random, nodes) {
+		folders = append(folders, r.folder(n))
+	}
+	return r.salvage(folders)
+}
+
+// salvageSetAside salvages what some running nodes set aside before they took an override.
+func (r *run) salvageSetAside(nodes []*node) (rescued string, ok bool) {
+	var folders []string
+	r.awaitReady("P33", limit, nodes...)
+	ok = r.await("a region that was ahead has set its rows aside", "P34", 0, func() string {
+		for _, n := range shuffled(r.random, nodes) {
+			folders = append(folders, get(filepath.Glob(filepath.Join(r.folder(n), "set-aside-*")))...)
+		}
+		if len(folders) == 0 {
+			return "no folder has any"
+		}
+		return ""
+	})
+	if !ok {
+		return "", false
+	}
+	return r.salvage(folders, "--partial"), true
+}
+
+// importSalvage is not in the record as a publish: it may bring back only what was lost, and may delete nothing else.
+func (r *run) importSalvage(rescued string) {
+	r.fault("import")
+	r.succeed("P48", "import", rescued)
+}
+
+// A straggler is a trainer that is replaced in a part of the log that the origin then loses.
+type straggler struct {
+	*client.Publisher
+	epoch int
+}
+
+func (r *run) openStraggler() straggler {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return straggler{get(client.NewPublisher(ctx, addresses(r.origins()), "straggler", r.as("trainer"))), r.opened("straggler")}
+}
+
+// mustBeFenced has a trainer that was replaced publish after an override.
+func (r *run) mustBeFenced(s straggler) {
+	defer s.Close()
+	r.opened("straggler") // The open that replaced it was lost, so it is the override that fences it.
+	ctx, cancel := context.WithTimeout(context.Background(), 10*second)
+	defer cancel()
+	c := change{table: exactTable, writes: r.model.draw(r.random, exactTable, 30)}
+	r.submit(ctx, s.Publisher, &Batch{Writer: "straggler", Epoch: s.epoch, Impatient: true}, c, r.random, false)()
+}
+
+// restoreBehindBacklog restores the origin from a backup that has rows which the regions lack, and lacks rows that they have.
+// Trainers run until status says that the origin is behind. It returns what the backup held.
+func (r *run) restoreBehindBacklog(meanwhile func()) (backup Rescue) {
+	backup, since := r.acknowledgedRows(), r.now()
+	r.backUp(r.origins()...)
+	meanwhile()
+	time.Sleep(between(r.random, 4, 9))
+	start := r.kill(r.origins()...)
+	r.lost(since)
+	for _, n := range r.origins() {
+		r.restore(n, n.backups[len(n.backups)-1])
+	}
+	start()
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	time.Sleep(3 * second)
+	r.stopWriters()
+	return backup
+}
+
+// keepRegionsRows follows docs/recovery.md, "The origin is behind". The procedure is given a region's relays.
+func keepRegionsRows(procedure func(r *run, relays []*node)) func(*run) {
+	return func(r *run) {
+		site, old := r.anyRegion(r.random), r.openStraggler()
+		backup := r.restoreBehindBacklog(func() {
+			r.openStraggler().Close()
+			// The siblings are left with different rows.
+			pair := r.siblings(pick(r.random, r.find(site, "relay")))
+			time.Sleep(3 * second)
+			time.AfterFunc(15*second, r.cut(pair[:1], pair[1:]))
+		})
+		served := r.servedRows(r.find(site)...)
+		procedure(r, r.find(site, "relay"))
+		r.mustHaveKept(backup, served)
+		r.mustBeFenced(old)
+		r.startWriters()
+	}
+}
+
+func salvageOverrideImport(r *run, relays []*node) {
+	rescued := r.salvageStopped(relays)
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	r.overrideAlone()
+	r.importSalvage(rescued)
+}
+
+func salvageImportOverride(r *run, relays []*node) {
+	r.importSalvage(r.salvageStopped(relays))
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	r.overrideAlone()
+}
+
+func overrideSalvageImport(r *run, relays []*node) {
+	r.overrideAlone()
+	if rescued, ok := r.salvageSetAside(relays); ok {
+		r.importSalvage(rescued)
+	}
+}
+
+// beginAgain follows docs/recovery.md, "The origin is empty": first with volumes that were only not mounted, and then with none left.
+func beginAgain(r *run) {
+	origins, site := r.origins(), r.anyRegion(r.random)
+	emptyOrigin := func() {
+		start := r.kill(origins...)
+		r.backUp(origins...)
+		for _, n := range origins {
+			r.empty(n)
+		}
+		start()
+		r.awaitWarning("P35", 30*second, "no_cluster", true)
+		time.Sleep(5 * second)
+	}
+	emptyOrigin()
+	start := r.kill(origins...)
+	for _, n := range origins {
+		r.restore(n, n.backups[0])
+	}
+	start()
+	r.recover()
+	r.mustHaveKept(r.acknowledgedRows())
+
+	pair := r.siblings(pick(r.random, r.find(site, "relay")))
+	mend := r.cut(pair[:1], pair[1:]) // The siblings are left with different rows.
+	time.Sleep(between(r.random, 3, 8))
+	emptyOrigin()
+	r.stopWriters()
+	r.stopRankers()
+	r.lost(0)
+	served := r.servedRows(r.find(site)...)
+	rescued := r.salvageStopped(r.find(site, "relay"))
+	mend()
+	r.succeed("P35", "init", "--abandon-regions")
+	r.importSalvage(rescued)
+	r.mustHaveKept(served)
+	for _, n := range without(r.find(anySite), origins...) {
+		end := r.kill(n)
+		r.empty(n)
+		end()
+	}
+	r.awaitReady("P35", limit, r.find(anySite)...)
+	r.startWriters()
+	r.startRankers()
+	time.Sleep(10 * second)
+}
+
+// leaveLaggard lets two origin nodes acknowledge without the third, and then ends both. The cut has ended when it returns.
+func (r *run) leaveLaggard(laggard *node, least, most float64) {
+	others := without(r.origins(), laggard)
+	since := r.now() - 2*second // The laggard may be a little behind already.
+	mend := r.cut(one(laggard), others)
+	time.Sleep(between(r.random, least, most))
+	r.kill(others...)
+	r.lost(since)
+	mend()
+}
+
+// overrideRegionAhead leaves the last copies in the regions, one of which may be cut off at the override.
+func overrideRegionAhead(r *run) {
+	nodes, site := shuffled(r.random, r.origins()), r.anyRegion(r.random)
+	r.leaveLaggard(nodes[0], 8, 14)
+	mend := func() {}
+	if r.random.IntN(2) == 0 {
+		mend = r.cut(r.find(site), r.abroad(site))
+	}
+	r.stopWriters()
+	r.empty(nodes[1])
+	r.empty(nodes[2])
+	r.start(nodes...)
+	time.Sleep(6 * second)
+	served := r.servedRows(r.find(site)...)
+	r.overrideAlone()
+	mend()
+	r.awaitWarning("P33", limit, "member_waiting", false)
+	r.await("every host equals the origin", "P33", limit, r.differences)
+	if rescued, ok := r.salvageSetAside(r.find(site, "relay")); ok {
+		r.importSalvage(rescued)
+	}
+	r.mustHaveKept(served)
+	r.startWriters()
+}
+
+// overrideIntactDisk gives up too early on the node that has the last copies. Its rows must come back with it.
+func overrideIntactDisk(r *run) {
+	nodes := shuffled(r.random, r.origins())
+	laggard, lost, intact := nodes[0], nodes[1], nodes[2]
+	r.leaveLaggard(laggard, 6, 10)
+	acknowledged := r.acknowledgedRows()
+	r.empty(lost)
+	r.start(lost)
+	time.Sleep(5 * second)
+	r.acceptLoss()
+	r.awaitPublishes("P33", 30*second)
+	time.Sleep(between(r.random, 0, 5))
+	r.start(intact)
+	for range r.random.IntN(3) { // It crashes as it sets its rows aside, or merges them.
+		time.Sleep(between(r.random, 0.2, 3))
+		r.powerOff(intact)()
+	}
+	r.recover()
+	r.awaitWarning("P33", limit, "member_waiting", false)
+	time.Sleep(15 * second)
+	r.mustHaveKept(acknowledged)
+}
+
+// lostHistory overrides without the member that has the longest log, which then returns. Once it says that it has
+// rejoined, it must be one of the two disks of each acknowledgement, and must not bring its old log to the lead.
+func lostHistory(r *run) {
+	nodes := shuffled(r.random, r.origins())
+	laggard, restored, absent := nodes[0], nodes[1], nodes[2]
+	r.backUp(restored)
+	r.leaveLaggard(laggard, 25, 30)
+	r.restore(restored, restored.backups[0])
+	r.kill(laggard)()
+	r.start(restored)
+	time.Sleep(5 * second)
+	r.acceptLoss()
+	r.awaitPublishes("P33", 30*second)
+	r.start(absent)
+	r.awaitReady("P33", limit, nodes...)
+	r.awaitWarning("P33", limit, "member_waiting", false)
+	pair := shuffled(r.random, nodes[:2])
+	resume := r.pause(pair[0])
+	time.Sleep(8 * second)
+	start := r.kill(pair[1])
+	r.empty(pair[1])
+	resume()
+	hold(8*second, start)
+	r.recover()
+	r.awaitWarning("P28", limit, "member_waiting", false)
+}
+
+// newerFolders starts the origin on a backup by mistake, and goes back to the newer folders one node at a time.
+// Only what was acknowledged on the backup before status said that the origin was behind may be lost.
+func newerFolders(r *run) {
+	origins := shuffled(r.random, r.origins())
+	since := r.now()
+	r.backUp(origins...)
+	time.Sleep(between(r.random, 4, 10))
+	start := r.kill(origins...)
+	acknowledged := r.acknowledgedRows()
+	r.backUp(origins...)
+	for _, n := range origins {
+		r.restore(n, n.backups[0])
+	}
+	start()
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	time.Sleep(3 * second) // For every group to hear from the regions.
+	r.lost(since)
+	time.Sleep(4 * r.layout.target) // For a checkpoint, which cuts the log.
+	for _, n := range origins {
+		end := r.stop(n)
+		r.restore(n, n.backups[1])
+		end()
+		for until := time.Now().Add(10 * second); unready(n) != "" && time.Now().Before(until); {
+			time.Sleep(250 * time.Millisecond)
+		}
+	}
+	r.recover()
+	r.mustHaveKept(acknowledged)
+}
+
+// overrideBehindCut is an operator who reaches only one origin node, while the other two go on. Nothing may be lost,
+// whether the command succeeds or not.
+func overrideBehindCut(r *run) {
+	for range 2 {
+		lone := pick(r.random, r.origins())
+		others := without(r.origins(), lone)
+		if r.random.IntN(2) == 0 {
+			others = without(r.find(anySite), lone)
+		}
+		mend, unmute := r.cut(one(lone), others), r.mute(lone)
+		time.Sleep(between(r.random, 5, 8))
+		r.fault("override")
+		r.commandAt(lone, 40*second, "override", "--accept-data-loss")
+		if r.random.IntN(2) == 0 { // The trainers hear both sides.
+			unmute()
+		}
+		end := r.published("P28", 10*second)
+		hold(between(r.random, 10, 15), end, mend, unmute)
+		time.Sleep(10 * second)
+		r.stopWriters()
+		r.overridden()
+		r.startWriters()
+		r.recover()
+		r.awaitWarning("P33", limit, "member_waiting", false)
+	}
+}
+
+// overrideLoading gives the override as soon as the node that has every row answers, though it is still loading.
+func overrideLoading(r *run) {
+	nodes := shuffled(r.random, r.origins())
+	laggard, gone, loading := nodes[0], nodes[1], nodes[2]
+	mend := r.cut(one(laggard), nodes[1:])
+	time.Sleep(between(r.random, 4, 8))
+	r.kill(gone, loading)
+	mend()
+	time.Sleep(6 * second)
+	r.start(loading)
+	r.await(loading.name+" answers", "P44", limit, func() string {
+		if why := readyz(loading); !strings.HasPrefix(why, "503") {
+			return "/readyz: " + why
+		}
+		return ""
+	})
+	speedUp := r.stutter(loading, 200*time.Millisecond, 10*time.Millisecond)
+	wait := r.inBackground(func() { hold(12*second, speedUp) })
+	r.logf("%s says: %s", loading, readyz(loading))
+	r.acceptLoss()
+	wait()
+	r.awaitPublishes("P33", 30*second)
+	r.empty(gone) // So that it cannot bring back what the override should have kept.
+	r.recover()
+	r.awaitWarning("P33", limit, "member_waiting", false)
+}
+
+// restoreCatalog loses two edits with a restore: a bound of `off`, and a table, whose name is then given another shape.
+func restoreCatalog(r *run) {
+	configure := func(boundOff bool, dimension int) {
+		r.layout.boundOff, r.layout.extraTable = boundOff, dimension
+		r.configure(r.find(anySite)...)
+	}
+	since := r.now()
+	r.backUp(r.origins()...)
+	for _, off := range []bool{true, false, true} { // So that the lost record has had more edits than the origin will make.
+		configure(off, 4)
+		time.Sleep(4 * second)
+	}
+	start := r.kill(r.origins()...)
+	r.lost(since)
+	configure(false, 8)
+	for _, n := range r.origins() {
+		r.restore(n, n.backups[0])
+	}
+	start()
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	r.acceptLoss()
+	r.recover()
+	r.extraTableIsServed()
+	site := r.anyRegion(r.random)
+	hold(r.layout.bound+8*second, r.cut(r.find(site), r.abroad(site)))
+}
+
+// extraTableIsServed publishes a row of the extra table, which every host must then serve.
+func (r *run) extraTableIsServed() {
+	value := client.Encode(nil, client.FP32, slices.Repeat([]float32{7}, r.layout.extraTable))
+	r.await("the table takes its new shape", "P40", 30*second, func() string {
+		ctx, cancel := context.WithTimeout(context.Background(), 5*second)
+		defer cancel()
+		p, err := client.NewPublisher(ctx, addresses(r.origins()), "extra", r.as("trainer"))
+		if err == nil {
+			defer p.Close()
+			_, err = p.Publish(ctx, client.Batch{Table: "extra", IDs: []uint64{7}, Values: value})
+		}
+		if err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	r.await("every host serves the table in its new shape", "P40", r.layout.bound, func() string {
+		for _, n := range slices.DeleteFunc(r.find(anySite), func(n *node) bool { return !n.serves() }) {
+			conn := r.dial(n, "reader", "host")
+			ctx, cancel := context.WithTimeout(context.Background(), 2*second)
+			response, err := freshetv1.NewLookupServiceClient(conn).Lookup(ctx, &freshetv1.LookupRequest{Table: "extra", Ids: []uint64{7}})
+			cancel()
+			conn.Close()
+			if !slices.Equal(response.GetValues(), value) {
+				return fmt.Sprintf("%s answered %v, %v", n, response, err)
+			}
+		}
+		return ""
+	})
+}
+
+// overrideRelays replaces a region's relays in a part of the log that an override then loses.
+func overrideRelays(r *run) {
+	nodes, site := shuffled(r.random, r.origins()), r.anyRegion(r.random)
+	since := r.now() - 2*second
+	mend := r.cut(nodes[:1], nodes[1:])
+	old := r.find(site, "relay")
+	r.swapRelays([]*node{r.newRelay(site, old[0].shard), r.newRelay(site, old[0].shard)}, old)
+	r.kill(nodes[1:]...)
+	r.lost(since)
+	mend()
+	r.empty(nodes[1])
+	r.empty(nodes[2])
+	r.start(nodes...)
+	time.Sleep(6 * second)
+	r.acceptLoss()
+	r.awaitWarning("P37", limit, "relays_changing", false)
+	time.Sleep(r.layout.bound)
+}
