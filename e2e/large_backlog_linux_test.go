@@ -11,15 +11,11 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The origin is restarted while a region lacks all the rows of one partition. The link is sound and has room.
 // That is as many as docs/sizing.md gives a partition. They are narrow, so that the test needs only about 6 GB.
 func TestARegionWithALargeBacklogIsFedAfterTheOriginRestarts(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	largeBacklogAfterARestart(t, 12_200_000)
 }
 
@@ -29,8 +25,8 @@ func TestARegionWithASmallBacklogIsFedAfterTheOriginRestarts(t *testing.T) {
 }
 
 func largeBacklogAfterARestart(t *testing.T, rows int) {
-	if os.Getenv("FRESHET_LARGE") == "" {
-		t.Skip("it takes minutes and 6 GB: set FRESHET_LARGE=1")
+	if !*heavy {
+		t.Skip("it takes minutes and 6 GB: run it with -heavy")
 	}
 	plan := smallest()
 	plan.Binary, plan.Cuttable, plan.TLS, plan.Copies = plainBinary, true, false, 0

@@ -29,7 +29,8 @@ type lack struct {
 // backlog is the rows that a receiver lacks. It alone decides how far the
 // frontier may go, so no fault in the order of sending can break a promise.
 type backlog struct {
-	byTable []ticketMap
+	// byTable has a map for each slotsInMap slots of each table.
+	byTable [][]ticketMap
 	lacks   paged.Array[lack] // by ticket
 	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
 	importances paged.Array[float32]
@@ -37,30 +38,70 @@ type backlog struct {
 	floors      frontier.Floors
 	rows        int
 	bytes       int64
+	// orphans counts the entries of dropped tables that have yet to be swept away. Their slots name no row,
+	// or another. No search finds them, but they count among the rows, and their floors hold the frontier back.
+	orphans int
+}
+
+// slotsInMap bounds the pause in which a map is rebuilt.
+const slotsInMap = 1 << 18
+
+// mapOf returns the map that would have a row, or nil.
+func (b *backlog) mapOf(ref priority.Ref) *ticketMap {
+	if int(ref.Table) >= len(b.byTable) || int(ref.Slot/slotsInMap) >= len(b.byTable[ref.Table]) {
+		return nil
+	}
+	return &b.byTable[ref.Table][ref.Slot/slotsInMap]
 }
 
 func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
 
 // find returns priority.NoTicket for a row that is not waiting.
 func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
-	if int(ref.Table) >= len(b.byTable) {
-		return priority.NoTicket, false
+	if m := b.mapOf(ref); m != nil {
+		return m.find(ref.Slot)
 	}
-	return b.byTable[ref.Table].find(ref.Slot)
+	return priority.NoTicket, false
 }
 
 // prefetch prepares for a find.
 func (b *backlog) prefetch(ref priority.Ref) {
-	if int(ref.Table) < len(b.byTable) {
-		b.byTable[ref.Table].prefetch(ref.Slot)
+	if m := b.mapOf(ref); m != nil {
+		m.prefetch(ref.Slot)
 	}
 }
 
+// orphan makes orphans of all a table's entries.
+func (b *backlog) orphan(table uint32) {
+	if int(table) >= len(b.byTable) {
+		return
+	}
+	for _, m := range b.byTable[table] {
+		b.orphans += m.count
+	}
+	b.byTable[table] = nil
+}
+
+// isOrphan is for a ticket that is taken.
+func (b *backlog) isOrphan(ticket priority.Ticket) bool {
+	if b.orphans == 0 {
+		return false
+	}
+	found, _ := b.find(b.at(ticket).ref)
+	return found != ticket
+}
+
+// has reports whether a ticket is that of a waiting row.
+func (b *backlog) has(ticket priority.Ticket) bool {
+	return ticket < b.tickets.end() && b.tickets.isTaken(ticket) && !b.isOrphan(ticket)
+}
+
 // from yields the entries from a ticket on. The loop's body may change the backlog.
+// Only a caller that stops early may use it under the copy's lock; see walk.go.
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 	return func(yield func(priority.Ticket, lack) bool) {
 		for ticket := first; ticket < b.tickets.end(); ticket++ {
-			if b.tickets.isTaken(ticket) && !yield(ticket, *b.at(ticket)) {
+			if b.has(ticket) && !yield(ticket, *b.at(ticket)) {
 				return
 			}
 		}
@@ -72,9 +113,12 @@ func (b *backlog) add(entry lack) priority.Ticket {
 	entry.counted = b.floors.Add(entry.floor)
 	*b.at(ticket) = entry
 	for int(entry.ref.Table) >= len(b.byTable) {
-		b.byTable = append(b.byTable, ticketMap{})
+		b.byTable = append(b.byTable, nil)
 	}
-	b.byTable[entry.ref.Table].add(entry.ref.Slot, ticket)
+	for b.mapOf(entry.ref) == nil {
+		b.byTable[entry.ref.Table] = append(b.byTable[entry.ref.Table], ticketMap{})
+	}
+	b.mapOf(entry.ref).add(entry.ref.Slot, ticket)
 	b.rows++
 	b.bytes += int64(entry.bytes)
 	return ticket
@@ -88,7 +132,11 @@ func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
 
 func (b *backlog) remove(ticket priority.Ticket) {
 	entry := b.at(ticket)
-	b.byTable[entry.ref.Table].remove(entry.ref.Slot)
+	if b.isOrphan(ticket) {
+		b.orphans--
+	} else {
+		b.mapOf(entry.ref).remove(entry.ref.Slot)
+	}
 	b.floors.Remove(entry.counted)
 	if b.importances.Get(uint32(ticket)) != 0 {
 		*b.importances.At(uint32(ticket)) = 0

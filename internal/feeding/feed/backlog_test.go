@@ -53,7 +53,7 @@ func TestABacklogThatNeverEmptiesGivesBackWhatALoadNeeded(t *testing.T) {
 		}
 		waiting = append(waiting, b.add(lack{ref: priority.Ref{Slot: slot}}))
 	}
-	if end, cells := b.tickets.end(), len(b.byTable[0].cells); end > 2*steady || cells > 4*(steady+spareCells+1) {
+	if end, cells := b.tickets.end(), len(b.byTable[0][0].cells); end > 2*steady || cells > 4*(steady+spareCells+1) {
 		t.Errorf("%d waiting rows take %d tickets and %d cells", b.rows, end, cells)
 	}
 }

@@ -65,16 +65,26 @@ func (f *Feed) born(floor row.Version) time.Duration {
 // LackedSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
 func (f *Feed) LackedSince() time.Duration { return f.born(f.backlog.floors.Lowest(f.spill.lowest())) }
 
-// requeue ends a standby, and gives deadlines to the waiting rows that are older than all of our marks.
+// requeue ends a standby, and begins to give deadlines to the waiting rows that are older than all of our marks.
 func (f *Feed) requeue(now time.Duration) {
-	all := f.standby
-	undated := func(floor row.Version) bool { return all || f.partition.Timeline.AsOf(floor) == frontier.Never }
+	f.queuesAll = f.standby || f.queuesAll && f.walks.queuing.running()
 	f.standby = false
-	if !undated(f.Frontier()) {
-		return
+	if f.needsQueuing(f.Frontier()) {
+		f.walks.queuing.begin(&f.backlog)
 	}
-	for ticket, entry := range f.backlog.from(0) {
-		if undated(entry.floor) {
+	left := f.partition.step
+	f.continueQueuing(now, &left)
+}
+
+func (f *Feed) needsQueuing(floor row.Version) bool {
+	return f.queuesAll || f.partition.Timeline.AsOf(floor) == frontier.Never
+}
+
+func (f *Feed) continueQueuing(now time.Duration, left *work) {
+	for ticket := range f.walks.queuing.tickets(&f.backlog, left) {
+		*left -= changeWork // for the search among the marks
+		if !f.backlog.isOrphan(ticket) && f.needsQueuing(f.backlog.at(ticket).floor) {
+			*left -= queueWork - changeWork
 			f.queue.Remove(ticket)
 			f.reschedule(now, ticket)
 		}

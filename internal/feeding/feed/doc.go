@@ -35,5 +35,7 @@
 // Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
 // and its Feed records nothing (forward.go).
 //
+// No call goes through a whole backlog. That is done in steps (walk.go), since callers hold a lock that pings wait for.
+//
 // Nothing here locks, reads a clock or touches a socket.
 package feed

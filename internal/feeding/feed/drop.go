@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -15,23 +17,54 @@ import (
 // DropTable applies a drop that is new to this copy. No feed may have a session.
 func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	for _, feed := range p.feeds {
-		feed.StandBy()
 		feed.ahead = nil
-		forget := func(ref priority.Ref) {
-			if ref.Table == table.Number && p.row(ref).Version <= version {
-				feed.forget(ref)
-			}
+		if table.Newest() <= version {
+			feed.forgetTable(table.Number)
+		} else {
+			feed.forgetUpTo(table, version)
 		}
-		for _, entry := range feed.backlog.from(0) {
-			forget(entry.ref)
-		}
-		feed.spill.each(table.Number, forget)
 	}
 	p.Changed += max(table.Bytes(), 1) // so that a checkpoint frees the disk too
 	table.Dropped = version
 	if table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)
 	}
+}
+
+// forgetTable forgets all of a table's rows. The other tables keep their places in the queue.
+func (f *Feed) forgetTable(table uint32) {
+	f.spill.removeTable(table, f.spilledBytes(priority.Ref{Table: table}))
+	f.layers = slices.DeleteFunc(f.layers, func(ticket priority.Ticket) bool { return f.backlog.at(ticket).ref.Table == table })
+	f.backlog.orphan(table)
+	f.walks.sweeping.begin(&f.backlog)
+	left := f.partition.step
+	f.continueSweeping(&left)
+}
+
+func (f *Feed) continueSweeping(left *work) {
+	if f.backlog.orphans == 0 {
+		f.walks.sweeping.stop()
+	}
+	for ticket := range f.walks.sweeping.tickets(&f.backlog, left) {
+		*left -= changeWork
+		if f.backlog.isOrphan(ticket) {
+			f.remove(ticket)
+		}
+	}
+}
+
+// forgetUpTo is for a table that has rows from after its drop. It goes through the whole backlog at once,
+// but a copy hears of a drop ahead of any such row, so no ordinary drop comes here.
+func (f *Feed) forgetUpTo(table *rowset.Table, version row.Version) {
+	forget := func(ref priority.Ref) {
+		if ref.Table == table.Number && f.partition.row(ref).Version <= version {
+			f.forget(ref)
+		}
+	}
+	for _, entry := range f.backlog.from(0) {
+		forget(entry.ref)
+	}
+	f.spill.each(table.Number, forget)
 }
 
 func (p *Partition) drops() (drops []*wire.Drop) {

@@ -15,7 +15,7 @@ import (
 // so keep its bases and deadlines through a cut.
 //
 // Invariant: each entry of the backlog is in the queue or in layers, unless
-// it is being sent or the feed is on standby.
+// it is being sent, the feed is on standby, or a walk has yet to come to it (walk.go).
 type Feed struct {
 	partition *Partition
 	backlog   backlog
@@ -27,6 +27,12 @@ type Feed struct {
 	// standby: the queue is empty, and is filled from the backlog when a session opens.
 	// That spares the origin's followers the cost of ordering rows that they will not send.
 	standby bool
+	walks   walks
+	// imitated is the feed that is being imitated, and caughtUpTo the frontier that was last given to catchUp.
+	imitated   *Feed
+	caughtUpTo row.Version
+	// queuesAll says that the queuing walk is for every row, and not only for those that our marks cannot date.
+	queuesAll bool
 	// layers is the dense layers in the backlog, oldest first.
 	layers []priority.Ticket
 	delta  bool
@@ -78,34 +84,85 @@ func (p *Partition) NewFeed(options Options) *Feed {
 func (f *Feed) StandBy() {
 	if !f.standby {
 		f.standby, f.queue = true, f.partition.planner.NewQueue(f.policy)
+		f.walks.queuing.stop()
 	}
 }
 
 // Imitate starts a new feed from another's belief, bases included. It suits a
 // receiver that until now was fed by the other's.
 func (f *Feed) Imitate(other *Feed) {
-	for _, entry := range other.backlog.from(0) {
-		if f.admits(entry.ref, entry.floor) {
-			f.adopt(entry)
+	f.imitated = other
+	f.walks.imitating.begin(&other.backlog)
+	left := f.partition.step
+	f.continueImitating(0, &left) // a new feed is on standby, and so has no use for the time
+}
+
+func (f *Feed) continueImitating(now time.Duration, left *work) {
+	if f.imitated == nil {
+		return
+	}
+	theirs := &f.imitated.backlog
+	for ticket := range f.walks.imitating.tickets(theirs, left) {
+		entry := *theirs.at(ticket)
+		if theirs.isOrphan(ticket) || entry.floor < f.caughtUpTo {
+			continue
 		}
+		*left -= changeWork
+		// A row that has changed since this feed began has an entry already, which knows nothing of the earlier change.
+		if own, lacked := f.lacking(entry.ref); lacked && own.floor <= entry.floor || !f.admits(entry.ref, entry.floor) {
+			continue
+		}
+		f.forget(entry.ref)
+		adopted := f.adopt(entry)
+		if !f.standby {
+			*left -= queueWork
+			f.reschedule(now, adopted)
+		}
+	}
+	if !f.walks.imitating.running() {
+		f.imitated = nil
 	}
 }
 
-// adopt adds an entry that was made elsewhere, and shares its base. The feed must be on standby.
-func (f *Feed) adopt(entry lack) {
+// adopt adds an entry that was made elsewhere, and shares its base. It does not queue the row.
+func (f *Feed) adopt(entry lack) priority.Ticket {
 	if entry.base != 0 && !f.partition.bases.retain(entry.ref.Table, entry.base) {
 		entry.base = 0
 	}
-	f.add(entry)
+	return f.add(entry)
 }
 
-// Close stops the feed and frees its bases.
+// closedBacklog is the backlog of a feed that has been closed, until its bases have been released.
+type closedBacklog struct {
+	backlog   backlog
+	releasing walk
+}
+
+// Close stops the feed, and begins to free its bases.
 func (f *Feed) Close() {
-	for _, entry := range f.backlog.from(0) {
-		f.partition.bases.release(entry.ref.Table, entry.base)
+	p := f.partition
+	if f.delta {
+		closed := &closedBacklog{backlog: backlog{lacks: f.backlog.lacks, tickets: f.backlog.tickets}}
+		closed.releasing.begin(&closed.backlog)
+		p.closed = append(p.closed, closed)
+		left := p.step
+		p.continueReleasing(&left)
 	}
 	f.backlog, f.spill, f.sender = backlog{}, spill{}, nil
-	f.partition.feeds = slices.DeleteFunc(f.partition.feeds, func(other *Feed) bool { return other == f })
+	f.walks, f.imitated = walks{}, nil
+	p.feeds = slices.DeleteFunc(p.feeds, func(other *Feed) bool { return other == f })
+}
+
+func (p *Partition) continueReleasing(left *work) {
+	for _, closed := range p.closed {
+		for ticket := range closed.releasing.tickets(&closed.backlog, left) {
+			if entry := closed.backlog.at(ticket); entry.base != 0 {
+				*left -= changeWork
+				p.bases.release(entry.ref.Table, entry.base)
+			}
+		}
+	}
+	p.closed = slices.DeleteFunc(p.closed, func(closed *closedBacklog) bool { return !closed.releasing.running() })
 }
 
 // Backlog returns how many rows the receiver lacks, and about how many bytes they will take.
@@ -152,6 +209,12 @@ func (f *Feed) forget(ref priority.Ref) {
 		}
 		return
 	}
+	f.remove(ticket)
+}
+
+// remove takes an entry out of the backlog and the queue, and lets go of its base.
+func (f *Feed) remove(ticket priority.Ticket) {
+	ref := f.backlog.at(ticket).ref
 	if f.partition.table(ref).ID().Dense() {
 		f.layers = slices.DeleteFunc(f.layers, func(other priority.Ticket) bool { return other == ticket })
 	} else if !f.standby {
@@ -216,12 +279,21 @@ func (f *Feed) enter(now time.Duration, entry lack) {
 func (f *Feed) catchUp(frontier row.Version) {
 	// Of spilled rows we know no more than this, and the comparison then has nothing to correct.
 	f.spill.setFloors(frontier)
-	if f.backlog.floors.Lowest(frontier) == frontier {
-		return
+	f.caughtUpTo = frontier
+	f.walks.catchingUp.begin(&f.backlog)
+	left := f.partition.step
+	f.continueCatchingUp(&left)
+}
+
+func (f *Feed) continueCatchingUp(left *work) {
+	caughtUp := func() bool { return f.backlog.floors.Lowest(f.caughtUpTo) == f.caughtUpTo }
+	if caughtUp() {
+		f.walks.catchingUp.stop()
 	}
-	for _, entry := range f.backlog.from(0) {
-		if entry.floor < frontier {
-			f.forget(entry.ref)
+	for ticket := range f.walks.catchingUp.tickets(&f.backlog, left) {
+		if f.backlog.at(ticket).floor < f.caughtUpTo {
+			*left -= changeWork
+			f.remove(ticket)
 		}
 	}
 }

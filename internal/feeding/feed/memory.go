@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"sync/atomic"
 	"unsafe"
 
@@ -99,23 +100,32 @@ func (p *Partition) shed() {
 	memory := p.account.memory
 	allowed := memory.Limit() / 8 * 7
 	if memory.Used() <= allowed {
+		p.allowedBases = math.MaxInt64
 		return
 	}
-	allowed /= memory.partitions.Load()
+	p.allowedBases = allowed / memory.partitions.Load()
 	for _, f := range p.feeds {
-		allowed -= int64(f.reserved) * entryBytes
+		p.allowedBases -= int64(f.reserved) * entryBytes
 	}
+	left := p.step
 	for _, f := range p.feeds {
-		if f.sender != nil || f.backlog.floors.Lowest(p.overdue) == p.overdue {
-			continue
+		if f.backlog.floors.Lowest(p.overdue) < p.overdue {
+			f.walks.shedding.begin(&f.backlog)
+			f.continueShedding(&left)
 		}
-		for _, entry := range f.backlog.from(0) {
-			if p.bases.bytes <= allowed {
-				return
-			}
-			if entry.base != 0 && entry.floor < p.overdue {
-				p.dropBase(entry.ref, entry.base)
-			}
+	}
+}
+
+func (f *Feed) continueShedding(left *work) {
+	p := f.partition
+	for ticket := range f.walks.shedding.tickets(&f.backlog, left) {
+		if f.sender != nil || p.bases.bytes <= p.allowedBases {
+			f.walks.shedding.stop()
+			return
+		}
+		if entry := f.backlog.at(ticket); entry.base != 0 && entry.floor < p.overdue {
+			*left -= changeWork * work(len(p.feeds))
+			p.dropBase(entry.ref, entry.base)
 		}
 	}
 }
@@ -139,6 +149,9 @@ func (p *Partition) Settle(overdue row.Version) {
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()
 		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
+	}
+	for _, closed := range p.closed {
+		used += int64(closed.backlog.tickets.end()) * int64(unsafe.Sizeof(lack{}))
 	}
 	_, _, rows := p.Rows.Size()
 	p.account.set(used, rows)

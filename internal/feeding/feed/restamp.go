@@ -14,17 +14,8 @@ import "github.com/larkfeed/freshet/internal/model/row"
 // not told of the new versions: every receiver's next comparison finds those.
 func (p *Partition) Restamp(version row.Version) {
 	for _, table := range p.Rows.Tables() {
-		for slot := range table.Scan(row.Range{}.Keys()) {
-			r := p.Rows.Read(table, slot)
-			if p.Rows.Damaged() {
-				return // a new checksum would hide the damage
-			}
-			// A checkpoint that is being replayed may hold rows that are newer already.
-			if !r.Deleted() && r.Version < version {
-				r.Version = version
-				p.set(table, slot, r)
-			}
-		}
+		table.Restamp(version)
+		p.Changed += table.Bytes()
 	}
 	p.Rows.Advance(version)
 	p.Rows.Horizon, p.Rows.Restamped = version, version

@@ -194,9 +194,16 @@ func (s *Sender) eachRead(id row.Table, keys row.Range, visit func(priority.Ref,
 }
 
 // Next appends what should be sent next, apart from dense layers and Progress.
-// If it appends nothing, there is nothing to send for now.
+// If it appends nothing, there is nothing to send for now; but see Walking.
 func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	if s.Walking() {
+		left := s.feed.partition.step
+		s.feed.continueWalks(now, &left)
+	}
 	s.chooseForwarding(now)
+	if s.feed.guessing() {
+		return out
+	}
 	if len(s.outbox) > 0 {
 		message := s.outbox[0]
 		s.outbox[0], s.outbox = nil, s.outbox[1:]
@@ -227,9 +234,9 @@ func (s *Sender) Next(now time.Duration, pace Pace, scratch *Scratch, out []*wir
 	return out
 }
 
-// holdsBack reports whether rows must wait for the opening comparison.
+// holdsBack reports whether rows must wait for the opening comparison, or for a dropped table's to leave the queue.
 func (s *Sender) holdsBack() bool {
-	return s.Comparing() && !s.feed.eager || s.opening.filling()
+	return s.Comparing() && !s.feed.eager || s.opening.filling() || s.feed.backlog.orphans > 0
 }
 
 // Progress returns the message that moves the receiver's frontier and dates

@@ -69,6 +69,8 @@ type Conn struct {
 	credit layerCredit
 	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
 	promisedAge time.Duration
+	// frameEnded is for EndFrame.
+	frameEnded bool
 	// restUntil is for RestUntil.
 	restUntil time.Duration
 

@@ -74,7 +74,9 @@ func (c *Copy) NewPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partiti
 	timeline := frontier.NewTimeline(c.Options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.Options.Target, c.Options.Bound)
 	planner.SetRounds(c.Options.TopK)
-	return feed.NewPartition(rows, timeline, planner, memory)
+	p := feed.NewPartition(rows, timeline, planner, memory)
+	p.SetStep(c.Options.WalkStep)
+	return p
 }
 
 // Replace ends every session, and gives the copy other contents. If it fails, it frees those.
@@ -114,12 +116,14 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	if c.closed {
 		return
 	}
+	c.Partition.Rows.ContinueSearch()
 	c.RepairIfDamaged(now)
 	c.Policy.Tick(now, peers, next)
 	c.tickHealth()
 	c.endNeedless()
 	c.sweepTombstones(now)
 	c.settle(now)
+	c.Partition.Step(now)
 }
 
 // disconnect forgets all that involves a peer.

@@ -30,6 +30,8 @@ type Options struct {
 	FeedMemory int64
 	// TopK is for the policy of that name.
 	TopK priority.Rounds
+	// WalkStep, if set, is for feed.Partition.SetStep. With a small one, a simulation's short backlogs take many steps too.
+	WalkStep int
 
 	Log *slog.Logger
 }

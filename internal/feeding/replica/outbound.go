@@ -249,6 +249,9 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	before := len(messages)
 	if turn.Lane == mux.RowLane {
+		if out.Sender.Walking() {
+			out.stream.EndFrame()
+		}
 		messages = out.Sender.Next(turn.Now, turn.Pace, &out.Peer.scratch, messages)
 	} else if out.Sender.HasLayer() {
 		messages = append(messages, out.Sender.NextPiece(turn.Now, turn.Pace))
@@ -275,7 +278,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing())
-	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing())
+	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()
 	out.stream.RequestTurns(more, out.Sender.HasLayer())
 	return messages
 }

@@ -30,6 +30,9 @@ func (c *Copy) RepairIfDamaged(now time.Duration) {
 // DiscardDamage drops the damaged rows and the frontier, and ends the sessions that rested on them.
 func (c *Copy) DiscardDamage(now time.Duration) {
 	c.unsubscribeFromAll()
+	if c.Partition.Rows.Searching() {
+		return // the copy stays damaged, and each tick searches further
+	}
 	rows := c.Partition.DiscardDamaged()
 	c.Log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
 	c.Node.incidents.noteRepair(now)
@@ -58,6 +61,7 @@ type ceilingSample struct {
 func (c *Copy) CheckCeiling(now time.Duration) {
 	rows, timeline, sample := c.Partition.Rows, c.Partition.Timeline, &c.upkeep.sampledCeiling
 	switch {
+	case rows.Searching():
 	case sample.version == 0:
 		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
 	case !sample.dated:

@@ -25,6 +25,9 @@ type damage struct {
 	slots map[*Table][]store.Slot
 	// discards counts the calls of DiscardDamaged, each of which spoils a Save in progress.
 	discards int
+	// searching says that the search for rows above a lowered ceiling has got as far as search, and is not over.
+	searching bool
+	search    Cursor
 }
 
 // Read returns the row in a slot. If the row fails a check, the set is Damaged from then on.
@@ -53,12 +56,37 @@ func (s *Set) Damaged() bool {
 	return s.damage.found.Load() || s.Frontier > s.Ceiling() || s.Horizon > s.Frontier || s.Restamped > s.Horizon
 }
 
-// LowerCeiling corrects a ceiling that is known to be too high, and finds the rows above the new one.
+// LowerCeiling corrects a ceiling that is known to be too high, and begins to search for the rows above the new one.
+// If one step does not finish that, the set is Damaged whatever the rest will find. Until it
+// has stopped Searching it must take no row, since a ceiling that rose again could hide a false version.
 func (s *Set) LowerCeiling(ceiling row.Version) {
 	s.setCeiling(ceiling)
-	for _, table := range s.tables {
-		for slot := range table.Scan(row.Range{}.Keys()) {
-			s.Read(table, slot)
+	s.damage.searching, s.damage.search = true, Cursor{}
+	s.ContinueSearch()
+	if s.damage.searching {
+		s.damage.found.Store(true)
+	}
+}
+
+// Searching reports whether ContinueSearch has work left. DiscardDamaged must wait for that.
+func (s *Set) Searching() bool { return s.damage.searching }
+
+// searchedRows is about how many rows one step of the search looks at.
+const searchedRows = 32 << 10
+
+// ContinueSearch takes one step of the search that LowerCeiling began, if that is not over.
+func (s *Set) ContinueSearch() {
+	for looked := 0; s.damage.searching && looked < searchedRows; {
+		table, keys := s.damage.search.Next(s, searchedRows, func(table *Table) bool { return table.Newest() > s.Ceiling() })
+		if table == nil {
+			s.damage.searching = false
+			return
+		}
+		for slot := range table.Scan(keys.Keys()) {
+			looked++
+			if table.Row(slot).Version > s.Ceiling() {
+				s.damage.note(table, slot)
+			}
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // Intact reports whether a row's key, version, value and tombstone flag are still as Set wrote them.
 func (t *Table) Intact(slot Slot) bool {
 	record := t.records.At(uint32(slot))
-	return binary.LittleEndian.Uint32(record[len(record)-checksumBytes:]) == t.checksum(slot, record)
+	return binary.LittleEndian.Uint32(record[len(record)-checksumBytes:]) == t.checksum(slot, record) && t.restamped == t.restampedCopy
 }
 
 // checksum covers no value for a tombstone, so a flipped tombstone flag changes it too.
@@ -41,7 +41,7 @@ func (t *Table) Candidates(key row.Key) iter.Seq[Slot] {
 }
 
 // Discard is Remove for rows that may not be Intact. It trusts neither their
-// keys nor their tombstone flags, and so costs a pass over the whole index.
+// keys nor their tombstone flags, so a damaged key costs a pass over the whole index.
 // The slots must be in ascending order, each once.
 func (t *Table) Discard(slots []Slot) {
 	t.writes++

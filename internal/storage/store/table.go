@@ -38,6 +38,9 @@ type Table struct {
 	tombstones int
 	// newest is at or above the version of every row.
 	newest row.Version
+	// restamped is the least version of a row that has a value, whatever its record says; see Restamp.
+	// No checksum covers it, so it is kept twice.
+	restamped, restampedCopy row.Version
 	// writes counts the changes to rows.
 	writes uint64
 	// layers holds a dense table's values, by slot. They are replaced and
@@ -61,6 +64,9 @@ func (t *Table) Len() int { return t.index.count }
 
 // Tombstones returns the number of rows that have no value.
 func (t *Table) Tombstones() int { return t.tombstones }
+
+// Newest returns a version at or above that of every row.
+func (t *Table) Newest() row.Version { return t.newest }
 
 // Writes returns a number that rises whenever a row is set or removed.
 func (t *Table) Writes() uint64 { return t.writes }
@@ -133,7 +139,22 @@ func (t *Table) Row(slot Slot) row.Row {
 		end := len(record) - checksumBytes
 		found.Value = record[valueOffset:end:end]
 	}
+	if found.Version < t.restamped && found.Value != nil {
+		found.Version = t.restamped
+	}
 	return found
+}
+
+// Restamp raises every row that has a value to a version, unless it is newer. It visits
+// none, so a damaged one stays damaged. No value may be Set at an older version afterwards.
+func (t *Table) Restamp(version row.Version) {
+	if t.Len() == t.tombstones || t.restamped != t.restampedCopy {
+		return
+	}
+	t.restamped = max(t.restamped, version)
+	t.restampedCopy = t.restamped
+	t.newest = max(t.newest, version)
+	t.writes++
 }
 
 // Remove forgets a row, leaving no tombstone. The row must be Intact; see Discard.
