@@ -9,17 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // An origin node of docs/sizing.md holds 60 partitions. If the 3 TB are in 600 tables, each has 5 MB in each partition.
 func TestAnOriginNodeHoldsSixHundredTables(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	holdManyLargeTables(t, 600)
 }
 
@@ -97,4 +94,60 @@ func holdManyLargeTables(t *testing.T, tables int) {
 			node.Kill()
 		}
 	}
+}
+
+// As many tables as a cluster can record, on the 60 partitions of an origin node of docs/sizing.md. Each has a few wide rows
+// in every partition. A third of them change while the region is cut off, and the origin is restarted on the way.
+func TestAClusterHoldsTenThousandTables(t *testing.T) {
+	if !*heavy {
+		t.Skip("it takes gigabytes: run it with -heavy")
+	}
+	const tables, rowsInEach, dimension = 10_000, 120, 8
+	plan := smallest()
+	plan.Binary, plan.TLS, plan.Copies, plan.Cuttable = plainBinary, false, 0, true
+	var settings strings.Builder
+	settings.WriteString("cluster: e2e\npartitions: 60\ngroups: 3\ntables:")
+	for i := range tables {
+		fmt.Fprintf(&settings, "\n  - {name: table%d, format: fp32, dimension: %d}", i, dimension)
+	}
+	plan.Settings = settings.String()
+	c := start(t, plan)
+	long, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	c.ctx = long
+	publisher, ids := c.publisher("trainer"), make([]uint64, rowsInEach)
+	for i := range ids {
+		ids[i] = uint64(i)
+	}
+	values := client.Encode(nil, client.FP32, make([]float32, rowsInEach*dimension))
+	for first := 0; first < tables; first += 100 {
+		var batches []client.Batch
+		for table := first; table < first+100; table++ {
+			batches = append(batches, client.Batch{Table: fmt.Sprint("table", table), IDs: ids, Values: values})
+		}
+		var publishing errgroup.Group
+		for _, batch := range batches {
+			publishing.Go(func() error {
+				_, err := publisher.Publish(long, batch)
+				return err
+			})
+		}
+		c.must(publishing.Wait())
+	}
+	awaitAll := func() {
+		for _, node := range c.Relays["europe"] {
+			c.awaitRowsOnOrigin(node, tables*rowsInEach)
+			c.awaitReadyz(node)
+		}
+	}
+	t.Log("published", time.Now())
+	awaitAll()
+	t.Log("arrived", time.Now())
+	for _, node := range c.Origins {
+		node.Kill()
+	}
+	c.startAll(c.Origins...)
+	c.startEmpty(c.Relays["europe"][0])
+	awaitAll()
+	t.Log("again", time.Now())
 }

@@ -23,7 +23,7 @@ func toHugePage(mapping []byte) int {
 func mapZeros(size int) []byte {
 	mapping, err := unix.Mmap(-1, 0, size, protection, flags)
 	if err != nil {
-		panic(fmt.Sprintf("store: cannot map %d bytes: %v; check ulimit -v and vm.overcommit_memory", size, err))
+		panic(fmt.Sprintf("store: cannot map %d bytes: %v; check ulimit -v, vm.overcommit_memory and vm.max_map_count", size, err))
 	}
 	keepSmall(mapping)
 	return mapping
@@ -35,7 +35,7 @@ func zeroFrom(mapping []byte, offset int) {
 	whole := min((offset+page-1)/page*page, len(mapping))
 	clear(mapping[offset:whole])
 	rest := mapping[whole:]
-	if len(rest) == 0 {
+	if len(rest) == 0 || discard(rest) {
 		return
 	}
 	if _, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&rest[0]), uintptr(len(rest)), protection, flags|unix.MAP_FIXED); err != nil {

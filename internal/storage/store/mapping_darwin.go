@@ -5,3 +5,6 @@ package store
 func keepSmall([]byte) {}
 func makeHuge([]byte)  {}
 func allowHuge([]byte) {}
+
+// discard does nothing, since macOS does not promise zeros for pages that it is told to free.
+func discard([]byte) (done bool) { return false }

@@ -8,8 +8,13 @@ func keepSmall(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_NOHUGEPAGE)
 
 func allowHuge(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) }
 
-// makeHuge moves bytes into a huge page: at once since Linux 6.1, and in time before that.
+// makeHuge moves bytes into a huge page, since Linux 6.1. The page stays
+// when the advice is taken back, and the kernel then joins the pieces of its mapping again.
 func makeHuge(page []byte) {
 	allowHuge(page)
 	_ = unix.Madvise(page, unix.MADV_COLLAPSE)
+	keepSmall(page)
 }
+
+// discard frees whole pages, which then read as zeros. It leaves their mapping in one piece.
+func discard(pages []byte) (done bool) { return unix.Madvise(pages, unix.MADV_DONTNEED) == nil }

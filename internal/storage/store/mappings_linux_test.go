@@ -7,23 +7,13 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // An origin node of docs/sizing.md holds 60 partitions of 3 GB. With 600 tables, that is 36,000 stores of 5 MB.
 // This makes a hundred of them, and scales. A process that passes vm.max_map_count panics in mapZeros.
 func TestTheTablesOfAnOriginNodeFitInTheKernelsMappings(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	const made, onANode, rowsInEach, kernelsDefault = 100, 60 * 600, 20_000, 65_530
-	count := func() int {
-		maps, err := os.ReadFile("/proc/self/maps")
-		if err != nil {
-			t.Skip(err)
-		}
-		return bytes.Count(maps, []byte("\n"))
-	}
+	count := func() int { return countMappings(t) }
 	before, value := count(), make([]byte, 256)
 	for i := range made {
 		table := NewTable(row.NewTable(fmt.Sprint("table", i), row.FP16, 128))
@@ -35,5 +25,53 @@ func TestTheTablesOfAnOriginNodeFitInTheKernelsMappings(t *testing.T) {
 	if added := count() - before; added*onANode/made > kernelsDefault {
 		t.Errorf("%d tables of 5 MB took %d mappings. A node's %d would take %d, and the kernel allows %d",
 			made, added, onANode, added*onANode/made, kernelsDefault)
+	}
+}
+
+func countMappings(t *testing.T) int {
+	maps, err := os.ReadFile("/proc/self/maps")
+	if err != nil {
+		t.Skip(err)
+	}
+	return bytes.Count(maps, []byte("\n"))
+}
+
+// The same node may have 10,000 tables, and a slab of bases for each. Tables are dropped, and bases come and go.
+// The records are wide, and are never written, so the test needs little memory.
+func TestSlabsThatComeAndGoTakeNoMappingsOfTheirOwn(t *testing.T) {
+	const made, onANode, kernelsDefault = 4000, 2 * 60 * 10_000, 65_530
+	before := countMappings(t)
+	slabs := make([]*Slab, made)
+	for round := range 2 {
+		for i := range slabs {
+			if round == 0 {
+				slabs[i] = NewSlab(200_000)
+				defer slabs[i].Close()
+			}
+			for slabs[i].Len() < 9 {
+				slabs[i].Allocate()
+			}
+		}
+		for i := 0; i < made; i += 2 {
+			slabs[i].Close()
+			slabs[i+1].Truncate(2)
+		}
+	}
+	if added := countMappings(t) - before; added*onANode/made > kernelsDefault {
+		t.Errorf("%d slabs took %d mappings. A node's %d would take %d, and the kernel allows %d", made, added, onANode, added*onANode/made, kernelsDefault)
+	}
+}
+
+func TestABlockThatIsUsedAgainIsAllZeros(t *testing.T) {
+	for range 3 {
+		slab := NewSlab(1000)
+		for range 5000 {
+			record := slab.At(slab.Allocate())
+			if record[0]|record[999] != 0 {
+				t.Fatal("a record came back used")
+			}
+			record[0], record[999] = 1, 1
+		}
+		slab.Close()
 	}
 }

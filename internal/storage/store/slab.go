@@ -12,11 +12,10 @@ const (
 	// heapChunk is the largest chunk taken from the Go heap, so that a table
 	// of a few rows costs neither a page nor a mapping.
 	heapChunk = 4 << 10
-	// minMapping is the least address space reserved at once. Pages cost
-	// nothing until they are written, and mappings are limited: a node has at
-	// most one for each slab, and one more for each minMapping bytes of rows.
-	minMapping = 32 << 20
-	// hugeFromStart is the size from which a slab takes huge pages before they are full. That spares it
+	// firstBlock is the address space that a slab takes at first, and laterBlock the least that it takes each time after
+	// that. So a slab of 1 MB or more reserves at most 66 times its size, and 20 million small ones fit in 40 TB.
+	firstBlock, laterBlock = hugePage, 64 << 20
+	// hugeFromStart is the size of chunk above which a slab takes huge pages before they are full. That spares it
 	// 512 page faults and a copy for each, and the unused end of the last is by then under a hundredth on average.
 	hugeFromStart = 128 << 20
 	// noRecord ends the list of free records.
@@ -31,7 +30,8 @@ const (
 type Slab struct {
 	width, stride int
 	// chunks[c] holds the records whose number is c bits long.
-	chunks   [][]byte
+	chunks [][]byte
+	// mappings is the blocks in which the larger chunks lie; see blocks.go.
 	mappings [][]byte
 	// reserved[c] is what Truncate goes back to: the address space just after chunks[c] was made.
 	reserved []reservation
@@ -105,7 +105,7 @@ func (s *Slab) Truncate(end uint32) {
 	chunks := bits.Len32(end-1) + 1
 	last := s.reserved[chunks-1]
 	for _, mapping := range s.mappings[last.mappings:] {
-		unmap(mapping)
+		blocks.give(mapping)
 	}
 	s.chunks, s.reserved, s.issued = s.chunks[:chunks], s.reserved[:chunks], end
 	s.mappings, s.spare = s.mappings[:last.mappings], last.spare
@@ -134,7 +134,7 @@ func (s *Slab) Bytes() int64 { return int64(s.issued) * int64(s.stride) }
 // Close empties the slab. No record may be used afterwards.
 func (s *Slab) Close() {
 	for _, mapping := range s.mappings {
-		unmap(mapping)
+		blocks.give(mapping)
 	}
 	*s = *NewSlab(s.width)
 }
@@ -159,10 +159,11 @@ func (s *Slab) reserve(size int) []byte {
 		return make([]byte, size)
 	}
 	if size > len(s.spare) {
-		s.spare = mapZeros(max(size, minMapping))
-		if size >= hugeFromStart {
-			allowHuge(s.spare)
+		least := laterBlock
+		if len(s.mappings) == 0 {
+			least = firstBlock
 		}
+		s.spare = blocks.take(max(size, least))
 		s.gathered = toHugePage(s.spare)
 		s.mappings = append(s.mappings, s.spare)
 	}
