@@ -1,10 +1,11 @@
 package row
 
-// Key is a row's id, scrambled one-to-one. Whatever ids a trainer picks, keys
+// Key is a row's id, scrambled one-to-one. Ordinary ids, however regular, give keys that
 // are spread evenly: the remainder picks a partition, and the leading bits
 // both order a table and name a row briefly on the wire.
 //
-// The scramble is part of the wire and disk formats.
+// The scramble is part of the wire and disk formats, and has no secret. So a trainer
+// can choose its keys, and nothing may cost the square of their number if it does.
 type Key uint64
 
 // The multipliers of the SplitMix64 finalizer, and their inverses modulo 2^64.

@@ -5,6 +5,7 @@ package batch
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"math/bits"
 
@@ -117,6 +118,9 @@ func (b Batch) checkWeights() error {
 	return err
 }
 
+// distinctSeed is secret, so that nobody can choose ids that collide in checkDistinct. No answer depends on it.
+var distinctSeed = maphash.MakeSeed()
+
 // checkDistinct uses an open-addressed set of row numbers, because a Go map
 // would cost more than all the other checks together.
 func (b Batch) checkDistinct() error {
@@ -124,8 +128,7 @@ func (b Batch) checkDistinct() error {
 	seen := make([]uint32, 1<<size)
 	for i := range b.Len() {
 		id := b.ID(i)
-		// Not the key's own leading bits: rows that come in order of key, as an export's do, share them.
-		at := uint64(b.Table.Key(id)) * 0x9e3779b97f4a7c15 >> (64 - size)
+		at := maphash.Comparable(distinctSeed, id) >> (64 - size)
 		for ; seen[at] != 0; at = (at + 1) & (1<<size - 1) {
 			if b.ID(int(seen[at]-1)) == id {
 				return fmt.Errorf("ids: %d appears twice among ids and deletes: keep only its last change", id)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -62,4 +63,25 @@ func TestSplitPutsEachRowInOnePartOfItsGroup(t *testing.T) {
 			t.Fatalf("the parts have %d of %d rows", len(seen), len(ids))
 		}
 	})
+}
+
+// These ids all had one place in the set that finds duplicates, while its hash was a known multiple of the key.
+func TestChosenIDsAreCheckedAboutAsQuicklyAsOthers(t *testing.T) {
+	const rows, inverse = 200_000, 0xf1de83e19937733d // of 0x9e3779b97f4a7c15
+	table := row.NewTable("rows", row.FP16, 1)
+	check := func(idOf func(i uint64) uint64) time.Duration {
+		b := Batch{Table: table}
+		for i := range uint64(rows) {
+			b.Deletes = append(b.Deletes, idOf(i))
+		}
+		began := time.Now()
+		if err := b.Check(); err != nil {
+			t.Fatal(err)
+		}
+		return time.Since(began)
+	}
+	usual, chosen := check(func(i uint64) uint64 { return i }), check(func(i uint64) uint64 { return table.ID(row.Key(i * inverse)) })
+	if chosen > 100*usual+5*time.Second {
+		t.Errorf("%d ids took %v to check, and %v when they were chosen", rows, usual, chosen)
+	}
 }

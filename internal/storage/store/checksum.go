@@ -29,14 +29,11 @@ func (t *Table) checksum(slot Slot, record []byte) uint32 {
 
 // Candidates lists the slots that the index would have Find look at for a key: seldom more than
 // the key's own. If Find fails because a bit of the stored key has flipped, the row is among these.
+// If another row's key has led it astray, that one is.
 func (t *Table) Candidates(key row.Key) iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		s, prefix := t.index.directory[t.index.place(key)], prefixOf(key)
-		for position := s.search(prefix); s.holds(position, prefix); position++ {
-			if !yield(s.entries[position].slot()) {
-				return
-			}
-		}
+		wanted := true
+		t.index.seekBy(key, func(slot Slot) { wanted = wanted && yield(slot) })
 	}
 }
 

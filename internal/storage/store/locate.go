@@ -59,6 +59,7 @@ func locate(slots []Slot, tables []*Table, keys []row.Key) {
 
 	homes := make([]*entry, 0, locateBatch)
 	for i, key := range keys {
+		segments[i] = segments[i].covering(key)
 		if s := segments[i]; s.count > 0 {
 			homes = append(homes, &s.entries[s.home(prefixOf(key))])
 		}

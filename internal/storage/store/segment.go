@@ -43,6 +43,8 @@ type segment struct {
 	homes   uint32
 	count   int32
 	depth   uint8
+	// crowd is nil, unless the entries have moved there; see crowd.go.
+	crowd *crowd
 }
 
 // newSegment lays out the entries of from, which are in order, with room to spare.
@@ -79,9 +81,6 @@ func (s *segment) full() bool { return int(s.count)*100 >= int(s.homes)*fullLoad
 func (s *segment) home(prefix uint32) int {
 	return int(uint64(prefix<<s.depth) * uint64(s.homes) >> 32)
 }
-
-// lastKey returns the highest key that s covers, given any that it does.
-func (s *segment) lastKey(covered row.Key) row.Key { return covered | math.MaxUint64>>s.depth }
 
 func (s *segment) holds(position int, prefix uint32) bool {
 	return position < len(s.entries) && s.entries[position].prefix() == prefix && s.entries[position] != vacant
