@@ -136,3 +136,68 @@ func TestAReceiverMayAnswerOnlyWhatItWasAsked(t *testing.T) {
 		}
 	}
 }
+
+// mostRowsCompared runs a comparison, and returns the most rows that each end had in the ranges that one message settled.
+func (p deltaPair) mostRowsCompared(receiver *Receiver, request *wire.Subscribe) (atSender, atReceiver int) {
+	count := func(copy *Partition, asked *wire.Digests, except []uint64) (rows int) {
+		for _, prefix := range asked.Prefixes {
+			if !slices.Contains(except, prefix) {
+				for range copy.Rows.Table(deltaTable).Scan(row.Range{Bits: int(asked.Bits), Prefix: prefix}.Keys()) {
+					rows++
+				}
+			}
+		}
+		return rows
+	}
+	sender := p.feed.Open(0, request)
+	for sender.Comparing() {
+		message := sender.Next(0, Pace{Bytes: 16 << 10, Serving: true}, new(Scratch), nil)[0]
+		reply, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
+		if reply != nil {
+			atSender = max(atSender, count(p.from, message.GetDigests(), nil))
+			atReceiver = max(atReceiver, count(p.to, message.GetDigests(), reply.Split))
+			err = sender.HandleDifferences(0, reply)
+		}
+		if err != nil {
+			p.Fatal(err)
+		}
+	}
+	return atSender, atReceiver
+}
+
+func TestAComparisonIsCutToTheLargerCopy(t *testing.T) {
+	for name, most := range map[string]int{"the receiver says what it has": 2 * firstRangeRows, "it has grown since": 2 * maxDigestRows} {
+		p := newDeltaPair(t)
+		p.from.Rows.Table(deltaTable)
+		_, early := p.to.Subscribe()
+		deltaPair{from: p.to}.publish(0, 3*maxDigestRows)
+		receiver, request := p.to.Subscribe()
+		if name == "it has grown since" {
+			request, early.Frontier = early, request.Frontier
+		}
+		if _, rows := p.mostRowsCompared(receiver, request); rows > most {
+			t.Errorf("%s: one message had it read %d rows", name, rows)
+		}
+	}
+}
+
+func TestAComparisonOfChosenKeysTakesBoundedStepsAndMissesNoRow(t *testing.T) {
+	const rows = 3 * maxDigestRows
+	p := newDeltaPair(t)
+	p.feed.Close()
+	for key := range row.Key(rows) {
+		chosen := row.Row{Key: 5<<60 + 6*key, Version: 1, Value: make([]byte, deltaTable.Width())}
+		p.from.Merge(p.from.Rows.Table(deltaTable), chosen, Arrival{})
+		if key%1000 != 0 {
+			p.to.Merge(p.to.Rows.Table(deltaTable), chosen, Arrival{})
+		}
+	}
+	p.from.Rows.Advance(1)
+	p.feed = p.from.NewFeed(Options{})
+	if atSender, atReceiver := p.mostRowsCompared(p.to.Subscribe()); max(atSender, atReceiver) > 2*maxDigestRows {
+		t.Errorf("one message had the sender read %d rows, and the receiver %d", atSender, atReceiver)
+	}
+	if lacked, _ := p.feed.Backlog(); lacked != rows/1000+1 {
+		t.Errorf("it found %d of the %d rows that the receiver lacks", lacked, rows/1000+1)
+	}
+}

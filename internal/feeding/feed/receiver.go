@@ -65,6 +65,7 @@ func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
 	request.KnowsGrids, request.KnowsAbbreviations = true, true
 	for _, table := range p.Rows.Tables() {
 		request.Tables = append(request.Tables, uint64(table.ID()))
+		request.TableRows = append(request.TableRows, uint64(table.Len()))
 	}
 	return &Receiver{partition: p, tables: len(request.Tables), promised: p.Rows.Frontier}, request
 }

@@ -87,6 +87,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
 		marksSent:  f.partition.Timeline.AsOf(max(theirs, row.Version(request.Marked))) - 1,
 	}
+	f.sender.opening.fitReceiver(rows, request)
 	f.sender.grantFill(request)
 	if hasher := f.awaitChecks(request, start); hasher != nil {
 		f.sender.becomeChecking(hasher)

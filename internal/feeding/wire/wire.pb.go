@@ -1139,6 +1139,8 @@ type Subscribe struct {
 	Marked uint64 `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
 	// The receiver's tables. The sender keeps none of them, and notes only whether it lacks any.
 	Tables []uint64 `protobuf:"fixed64,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	// How many rows it has of each, so that a sender that has fewer can cut its comparison to that. An older release does not say.
+	TableRows []uint64 `protobuf:"varint,8,rep,packed,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
 	// Whether this relay displaces its sibling as the region's receiver.
 	Preferred bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
 	// The frontier's proved age, or zero if there is no proof. It is a hint, for deadlines.
@@ -1210,6 +1212,13 @@ func (x *Subscribe) GetMarked() uint64 {
 func (x *Subscribe) GetTables() []uint64 {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *Subscribe) GetTableRows() []uint64 {
+	if x != nil {
+		return x.TableRows
 	}
 	return nil
 }
@@ -1931,7 +1940,7 @@ type Differences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Bits  uint32                 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
-	// Ranges that differ, and hold too many rows to list.
+	// Ranges that differ, and hold too many rows to list. Also those that the receiver had no time to look through.
 	Split []uint64 `protobuf:"varint,3,rep,packed,name=split,proto3" json:"split,omitempty"`
 	// Ranges that differ, in ascending order. Their rows follow, in key order.
 	Listed []uint64 `protobuf:"varint,4,rep,packed,name=listed,proto3" json:"listed,omitempty"`
@@ -3132,11 +3141,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xbc\x03\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xdb\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
-	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1c\n" +
+	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12\x1d\n" +
+	"\n" +
+	"table_rows\x18\b \x03(\x04R\ttableRows\x12\x1c\n" +
 	"\tpreferred\x18\x04 \x01(\bR\tpreferred\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12#\n" +
 	"\rmark_versions\x18\x06 \x03(\x04R\fmarkVersions\x12 \n" +
