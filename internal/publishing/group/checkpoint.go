@@ -24,11 +24,16 @@ const (
 	checkpointPrefix = "group-"
 )
 
-// rounds paces checkpoints. A round starts a segment, saves each group in turn, and
-// deletes the log from before the previous round. What is left lets a member catch
+// rounds paces checkpoints. A round starts a segment, copies to it the entries that its checkpoints
+// may not cover (space.go), saves each group in turn, and deletes the log from before the previous round. What is left lets a member catch
 // up without a snapshot, or with one that took a whole round to arrive.
 type rounds struct {
 	running bool
+	// urgent says that the node started on a nearly full disk, and has not finished a round since.
+	// Its members take no Raft message meanwhile, or new entries would use up the room that the round needs.
+	urgent bool
+	// copyDue says that the next frame of the log must begin with copyUnapplied's writes.
+	copyDue bool
 	// segment is the one that the latest round started, and grown what was logged since.
 	segment uint64
 	grown   int64
@@ -68,9 +73,13 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		if g.loading {
 			return
 		}
+		if m := g.member; r.urgent && m != nil && m.handed.Index < m.hard.Commit {
+			return // its checkpoint would cover too little
+		}
 		unsaved = unsaved || g.condition.Unsaved > 0
 	}
-	if r.running || r.grown < n.roundBytes() && !(unsaved && r.rested(now, n.options.LongestRest)) {
+	due := r.urgent || r.grown >= n.roundBytes() || unsaved && r.rested(now, n.options.LongestRest)
+	if r.running || !due {
 		return
 	}
 	keep := r.segment
@@ -80,8 +89,8 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		segment, err = n.log.Rotate()
 		return err
 	}, func(time.Duration) {
-		r.segment = segment
-		n.continueRound(0, keep)
+		r.segment, r.copyDue = segment, true
+		n.write(nil, func(time.Duration, []wal.Entry) { n.continueRound(0, keep) })
 	})
 }
 
@@ -101,7 +110,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
 	n.write(nil, func(time.Duration, []wal.Entry) {
 		n.run(CheckpointLane, func(time.Duration) error { return n.log.Trim(needed) }, func(now time.Duration) {
-			n.rounds.running, n.rounds.ended = false, now
+			n.rounds.running, n.rounds.urgent, n.rounds.ended = false, false, now
 		})
 	})
 }
@@ -135,7 +144,9 @@ func readImageHeader(r io.Reader) (h imageHeader, err error) {
 	return h, json.Unmarshal(text, &h)
 }
 
-func (g *group) checkpointName() string { return fmt.Sprint(checkpointPrefix, g.number) }
+func (g *group) checkpointName() string { return checkpointName(g.number) }
+
+func checkpointName(group int) string { return fmt.Sprint(checkpointPrefix, group) }
 
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {

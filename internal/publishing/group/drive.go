@@ -10,7 +10,7 @@ import (
 )
 
 func (m *member) receive(now time.Duration, from string, message *raftpb.Message) {
-	if m.raft == nil || !m.admitted || message.GetTo() != m.id || !m.screen(now, from, message) {
+	if m.raft == nil || !m.admitted || m.node.rounds.urgent || message.GetTo() != m.id || !m.screen(now, from, message) {
 		return
 	}
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left

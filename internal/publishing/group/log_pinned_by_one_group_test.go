@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // logBytesOnDisk is the size of the log that all of a machine's groups share.
@@ -24,9 +24,6 @@ func (m *machine) logBytesOnDisk() (bytes int64) {
 
 // One entry that a member holds, and does not know to be committed, must not keep the log of the node's other groups from being cut.
 func TestTheLogStaysShortWhileOneGroupOfANodeStandsStill(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	const checkpointBytes = 8 << 10
 	// A healthy node keeps the log of two rounds, and that of the one that is running. The frames take more room than their entries.
 	const limit = 16 * checkpointBytes
@@ -84,4 +81,31 @@ func TestTheLogStaysShortWhileOneGroupOfANodeStandsStill(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A round is held up until the log has taken the last byte of the disk. Nobody frees any.
+func TestANodeWhoseDiskHasFilledStartsAgainAndCutsItsLog(t *testing.T) {
+	script(t, 3, 2, func(w *world) {
+		m := w.machines[0]
+		w.checkpointBytes = 16 << 10
+		m.folder.SetCapacity(8 * w.checkpointBytes)
+		m.stop(0)
+		w.run(20*time.Second + w.upTo(5*time.Second))
+		if w.counts["exits on disk errors"] > 0 {
+			w.violate("the test is wrong: the disk is too small")
+		}
+		for range 2000 { // each takes about 0.1 s
+			m.process.Go(group.CheckpointLane, func(time.Duration) {}, func(time.Duration) {})
+		}
+		w.await(2*time.Minute, func() string {
+			if w.counts["exits on disk errors"] == 0 {
+				return "the disk has not filled"
+			}
+			return ""
+		})
+		w.run(20 * time.Second)
+		if exits := w.counts["exits on disk errors"]; exits > 1 {
+			w.violate("%s has exited %d times, and has %d bytes of log", m.name, exits, m.logBytesOnDisk())
+		}
+	})
 }

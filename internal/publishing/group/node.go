@@ -45,7 +45,7 @@ type queuedWrite struct {
 
 // Open reads the node's log, and starts to load its checkpoints.
 func Open(now time.Duration, options Options) (*Node, error) {
-	log, contents, err := wal.Open(options.Folder)
+	log, contents, err := openLog(options.Folder)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,10 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	}
 	n := &Node{options: options, start: options.Random.Uint64(), openedAt: now, log: log}
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
-	n.rounds = rounds{segment: contents.Segment, began: now, ended: now}
+	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull}
+	if contents.NearlyFull {
+		options.Log.Warn("the disk is nearly full, so this node will take part only once it has cut its log: give it more room")
+	}
 	for number, machine := range options.Machines {
 		g := &group{
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
@@ -183,6 +186,10 @@ func (n *Node) flush() {
 		return
 	}
 	queued := n.queued
+	if n.rounds.copyDue {
+		n.rounds.copyDue = false
+		queued = append(n.copyUnapplied(), queued...)
+	}
 	n.queued, n.writing = nil, true
 	n.queuedAt, n.writingSince = 0, n.queuedAt
 	var writes []wal.Write
@@ -202,7 +209,7 @@ func (n *Node) flush() {
 			var entries []wal.Entry
 			if q.write != nil {
 				entries, stored = stored[0], stored[1:]
-				n.rounds.grow(entries)
+				n.rounds.grow(entries[len(q.write.Again):])
 			}
 			q.then(now, entries)
 		}

@@ -39,6 +39,9 @@ type Write struct {
 	State     State
 	// Entries replace any from the first one's index onward.
 	Entries []*raftpb.Entry
+	// Again, in place of all of these, is the end of the group's log. It is copied from
+	// where it lies, which changes nothing but the segments that the log needs.
+	Again []Entry
 }
 
 // Entry describes a stored entry. Read returns its data.
@@ -77,6 +80,16 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 	stored := make([][]Entry, len(writes))
 	var data [][]byte
 	for i, w := range writes {
+		if w.Again != nil {
+			w.State = l.latest[w.Group].state
+		}
+		for _, e := range w.Again {
+			old, err := l.Read(e)
+			if err != nil {
+				return nil, err
+			}
+			data, stored[i] = append(data, old), append(stored[i], e)
+		}
 		for _, e := range w.Entries {
 			data = append(data, e.Data)
 			stored[i] = append(stored[i], Entry{

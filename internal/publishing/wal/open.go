@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,8 @@ type Contents struct {
 	Damage error
 	// SetAside says that this start or an earlier one did so.
 	SetAside bool
+	// NearlyFull says that OpenMakingRoom found the disk so.
+	NearlyFull bool
 }
 
 // Group is one group's share of the log.
@@ -45,7 +48,11 @@ type Group struct {
 // Open reads the log in a folder, or starts one. It cuts off a torn tail. It never
 // cuts at damage, which would pass off a shorter log as whole: it renames all
 // segments to "damaged-…", and starts a new log.
-func Open(folder disk.FS) (*Log, Contents, error) {
+func Open(folder disk.FS) (*Log, Contents, error) { return OpenMakingRoom(folder, nil) }
+
+// OpenMakingRoom is Open for a disk that may have filled. If that has less room than a quarter of the log takes, it
+// deletes the oldest segments before it writes anything. needless says how many of a group's first entries can go with them.
+func OpenMakingRoom(folder disk.FS, needless func(group int, stored *Group) int) (*Log, Contents, error) {
 	l := &Log{
 		folder: folder, latest: map[int]record{}, files: map[uint64]disk.File{},
 		buffer: bufio.NewWriterSize(nil, bufferBytes),
@@ -56,6 +63,12 @@ func Open(folder disk.FS) (*Log, Contents, error) {
 		// A later name must not outlive that one, or the gap would look like damage.
 		err = folder.SyncFolder()
 	}
+	if err == nil && needless != nil {
+		contents.NearlyFull, err = l.nearlyFull()
+	}
+	if err == nil && contents.NearlyFull { // otherwise the log stays, since other members may catch up from it
+		err = l.makeRoom(contents.Groups, needless)
+	}
 	if err == nil {
 		contents.Segment, err = l.Rotate()
 	}
@@ -63,6 +76,34 @@ func Open(folder disk.FS) (*Log, Contents, error) {
 		return nil, Contents{}, errors.Join(fmt.Errorf("open the log in %s: %w", folder, err), contents.Damage, l.closeFiles())
 	}
 	return l, contents, nil
+}
+
+func (l *Log) nearlyFull() (bool, error) {
+	var logBytes int64
+	for _, file := range l.files {
+		size, err := file.Size()
+		if err != nil {
+			return false, err
+		}
+		logBytes += size
+	}
+	free, err := l.folder.Free()
+	return free < logBytes/4, err
+}
+
+// makeRoom follows a sync of the folder, so the checkpoints that needless goes by are durable.
+func (l *Log) makeRoom(groups map[int]*Group, needless func(group int, stored *Group) int) error {
+	keep := l.segment // the last one has every group's state and bootstrap
+	for _, number := range slices.Sorted(maps.Keys(groups)) {
+		g := groups[number]
+		if count := needless(number, g); count < len(g.Entries) {
+			keep = min(keep, g.Entries[count].Segment)
+		}
+	}
+	for _, g := range groups {
+		g.Entries = slices.DeleteFunc(g.Entries, func(e Entry) bool { return e.Segment < keep })
+	}
+	return l.Trim(keep)
 }
 
 func (l *Log) recover() (Contents, error) {

@@ -23,6 +23,8 @@ type FS interface {
 	// List returns the names in the folder, sorted.
 	List() ([]string, error)
 	SyncFolder() error
+	// Free returns about how many more bytes the folder can take.
+	Free() (int64, error)
 	// Lock keeps other processes out until the result is closed or this one
 	// dies. If another holds the lock, the error is ErrLocked.
 	Lock() (io.Closer, error)

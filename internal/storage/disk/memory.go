@@ -160,6 +160,13 @@ func (m *Memory) relinkLocked(change relink) error {
 	return nil
 }
 
+// Free implements FS.
+func (m *Memory) Free() (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.freeLocked(), nil
+}
+
 func (m *Memory) freeLocked() int64 {
 	free := m.capacity
 	for _, file := range m.names {

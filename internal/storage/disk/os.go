@@ -77,6 +77,14 @@ func (f osFolder) List() ([]string, error) {
 	return names, err
 }
 
+func (f osFolder) Free() (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(string(f), &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: string(f), Err: err}
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil
+}
+
 func (f osFolder) SyncFolder() error {
 	folder, err := os.Open(string(f))
 	if err != nil {
