@@ -18,6 +18,8 @@ type Floors struct {
 	lowest   floorHeap
 	counts   []uint32 // by counter
 	unused   []Counter
+	// empty is how many of the floors in lowest have a count of zero.
+	empty int
 	// last spares the rows of one publish a look in the map. It is good while its count is not zero.
 	last floor
 }
@@ -34,6 +36,9 @@ type floor struct {
 func (f *Floors) Add(version row.Version) Counter {
 	if len(f.lowest) == 0 || f.last.version != version || f.counts[f.last.counter] == 0 {
 		f.last = floor{version, f.counterOf(version)}
+	}
+	if f.counts[f.last.counter] == 0 {
+		f.empty--
 	}
 	f.counts[f.last.counter]++
 	return f.last.counter
@@ -52,6 +57,7 @@ func (f *Floors) counterOf(version row.Version) Counter {
 	counter := f.unused[len(f.unused)-1]
 	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], counter
 	heap.Push(&f.lowest, floor{version, counter})
+	f.empty++
 	return counter
 }
 
@@ -61,11 +67,35 @@ func (f *Floors) Remove(counter Counter) {
 	if f.counts[counter] > 0 {
 		return
 	}
+	f.empty++
 	for len(f.lowest) > 0 && f.counts[f.lowest[0].counter] == 0 {
-		gone := heap.Pop(&f.lowest).(floor)
-		delete(f.counters, gone.version)
-		f.unused = append(f.unused, gone.counter)
+		f.free(heap.Pop(&f.lowest).(floor))
 	}
+	// One row that waits for long keeps every later floor from the top of the heap.
+	const few = 64
+	if f.empty > max(few, len(f.lowest)/2) {
+		f.freeAllEmpty()
+	}
+}
+
+func (f *Floors) freeAllEmpty() {
+	kept := f.lowest[:0]
+	for _, next := range f.lowest {
+		if f.counts[next.counter] == 0 {
+			f.free(next)
+		} else {
+			kept = append(kept, next)
+		}
+	}
+	f.lowest = kept
+	heap.Init(&f.lowest)
+}
+
+// free follows the removal of an empty floor from the heap.
+func (f *Floors) free(gone floor) {
+	delete(f.counters, gone.version)
+	f.unused = append(f.unused, gone.counter)
+	f.empty--
 }
 
 // Lowest returns the lowest floor, or limit if that is lower.

@@ -106,3 +106,21 @@ func TestGateShutsBeforeTheBoundAndDoesNotFlap(t *testing.T) {
 		t.Error("an open gate admits an age at the bound")
 	}
 }
+
+func TestFloorsAboveARowThatWaitsAreFreed(t *testing.T) {
+	var floors Floors
+	oldest := floors.Add(1)
+	for version := row.Version(2); version < 10_000; version++ {
+		counter := floors.Add(version)
+		if version%1000 != 0 {
+			floors.Remove(counter)
+		}
+	}
+	if floors.Len() > 100 || floors.Below(10_000) != 10 {
+		t.Errorf("%d floors are kept for %d rows", floors.Len(), floors.Below(10_000))
+	}
+	floors.Remove(oldest)
+	if lowest := floors.Lowest(10_000); lowest != 1000 {
+		t.Errorf("the lowest floor is %d", lowest)
+	}
+}
