@@ -34,6 +34,7 @@ type routes struct {
 type server struct {
 	connection *grpc.ClientConn
 	options    []grpc.DialOption
+	region     string                    // of the relay that first listed it
 	ready      atomic.Bool               // by a relay's latest word
 	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
 
@@ -173,7 +174,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 			if err != nil {
 				continue // a host chooses its own address, and a bad one must not hide the other hosts
 			}
-			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions()}
+			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions(), region: description.Site}
 		}
 		server := d.servers[host.Address]
 		server.shard, server.listed = shardOf(host, int(description.Partitions)), now

@@ -41,6 +41,7 @@ type Host struct {
 type hostView struct {
 	name       string
 	clusterID  string
+	region     string // the first that it gave
 	tables     []Table
 	partitions int // of the cluster
 	shard      span
@@ -101,7 +102,7 @@ func (h *Host) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, e
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, h.connection, known, ids)
+	return lookUp(ctx, h.connection, h.view.Load().region, known, ids)
 }
 
 // Scan yields the host's live rows of a table, a page at a time and in no
@@ -132,6 +133,9 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
 	sent := time.Now()
 	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request)
+	if err == nil {
+		err = checkRegion(page.Region, h.view.Load().region)
+	}
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
 	}
@@ -168,16 +172,23 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 		return nil, fmt.Errorf("%s is %s, which is not a host: give a host's address", addressOf(h.connection), description.Node)
 	}
 	self, count := description.Hosts[0], int(description.Partitions)
+	region := description.Site
+	if earlier := h.view.Load(); earlier != nil {
+		region = earlier.region
+	}
 	h.view.Store(&hostView{
-		name: description.Node, clusterID: cmp.Or(description.ClusterId, h.clusterID()),
+		name: description.Node, region: region, clusterID: cmp.Or(description.ClusterId, h.clusterID()),
 		tables: tablesOf(description), partitions: count, shard: shardOf(self, count),
 	})
 	return self, nil
 }
 
-func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids []uint64) (*Rows, error) {
+func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, table Table, ids []uint64) (*Rows, error) {
 	sent := time.Now()
 	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids})
+	if err == nil {
+		err = checkRegion(answer.Region, region)
+	}
 	if err != nil {
 		return nil, hostError(connection, err)
 	}
@@ -190,6 +201,15 @@ func lookUp(ctx context.Context, connection *grpc.ClientConn, table Table, ids [
 		return nil, err
 	}
 	return rows, nil
+}
+
+// checkRegion refuses a host that has been moved. It knows nothing of what it served in its old region,
+// and the new one may be further behind. A host of an earlier release names no region.
+func checkRegion(got, want string) error {
+	if got != "" && got != want {
+		return fmt.Errorf("it is now a host of region %q, not %q, and may have older rows than before: use a host of %[2]q", got, want)
+	}
+	return nil
 }
 
 // hostError turns a refusal into its type, and says where any other error came from.

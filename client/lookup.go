@@ -159,7 +159,7 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	table, finished := l.rows.Table, l.finished
 	go func() {
 		if firstTry := slices.Index(r.asked, r.host()) == len(r.asked)-1; firstTry {
-			r.answer, r.err = lookUp(ctx, r.host().connection, table, ids)
+			r.answer, r.err = lookUp(ctx, r.host().connection, r.host().region, table, ids)
 		} else {
 			r.answer, r.err = r.host().lookUpAfresh(ctx, table, ids)
 		}
@@ -178,7 +178,7 @@ func (s *server) lookUpAfresh(ctx context.Context, table Table, ids []uint64) (*
 		return nil, err
 	}
 	defer connection.Close()
-	rows, err := lookUp(ctx, connection, table, ids)
+	rows, err := lookUp(ctx, connection, s.region, table, ids)
 	if err == nil {
 		s.connection.ResetConnectBackoff()
 	}

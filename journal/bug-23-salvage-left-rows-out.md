@@ -10,6 +10,6 @@ Copies on their first load count too. Folders of different histories are refused
 It now opens the data folders read-only, so a volume that has gone read-only can be salvaged.
 
 **Tests.** `TestSalvageKeepsEveryRowThatAnyFolderHas`, `TestASalvageTakesRowsThatOnlyOneOfItsFoldersHas`, `TestASalvageThatIsRunAgainTakesRowsFromTheFoldersThatItNames`,
-`TestMergedCopiesHaveTheNewestStateThatAnyKnows`.
+`TestMergedCopiesHaveTheNewestStateThatAnyKnows`, `TestAVolumeThatHasBecomeReadOnlyCanBeSalvaged`.
 
 **Cost.** It reads every copy of a partition for each table, and has two in memory at a time where it had one. An interrupted salvage starts again.

@@ -91,7 +91,10 @@ type LookupResponse struct {
 	Host string `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
 	// How long the answer stays within the staleness bound. Count it from before the
 	// request was sent, and take a later answer for a refusal. Absent if the bound is off.
-	GoodFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
+	GoodFor *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
+	// The host's region. Take no answer from another than you expect: a host that
+	// was moved there on an empty folder may serve older rows than it did.
+	Region        string `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +169,13 @@ func (x *LookupResponse) GetGoodFor() *durationpb.Duration {
 		return x.GoodFor
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type ScanRequest struct {
@@ -259,8 +269,9 @@ type ScanResponse struct {
 	Lengths []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// As in LookupResponse.
+	// These two are as in LookupResponse.
 	GoodFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
+	Region        string               `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +346,13 @@ func (x *ScanResponse) GetGoodFor() *durationpb.Duration {
 		return x.GoodFor
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // NotReady is the error detail with which a host refuses. Ask another host
@@ -418,28 +436,30 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"7\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xbe\x01\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xd6\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
 	"\x05found\x18\x03 \x03(\bR\x05found\x12\x18\n" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
-	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\"\x89\x01\n" +
+	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
+	"\x06region\x18\a \x01(\tR\x06region\"\x89\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"\xcc\x01\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\xe4\x01\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x06R\bversions\x12\x18\n" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12&\n" +
 	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x124\n" +
-	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\"\x81\x01\n" +
+	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
+	"\x06region\x18\a \x01(\tR\x06region\"\x81\x01\n" +
 	"\bNotReady\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +

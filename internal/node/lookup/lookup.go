@@ -43,7 +43,7 @@ func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 			outside, partition.Of(table.Key(outside), len(held.copies)), s.shard, s.name)
 	}
 	response := &freshetv1.LookupResponse{
-		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: s.name,
+		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: s.name, Region: held.region,
 	}
 	if table.Dense() {
 		err = b.readLayers(ctx, table, response)

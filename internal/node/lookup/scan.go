@@ -58,7 +58,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		return nil, status.Error(codes.InvalidArgument, "part: there is no such part: count them from 0 to parts - 1")
 	}
 	first, last := part.Keys()
-	page := &freshetv1.ScanResponse{}
+	page := &freshetv1.ScanResponse{Region: held.region}
 	var layers [][]byte
 	limit := 1 // a single layer can fill an answer
 	if !table.Dense() {

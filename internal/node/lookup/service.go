@@ -78,6 +78,7 @@ type shardRows struct {
 	copies  []*serving.Copy
 	holds   []partition.ID
 	batches sync.Pool
+	region  string
 }
 
 func (r *shardRows) catalog() *catalog.Catalog { return cmp.Or(r.Node.Replica.Catalog(), r.Described) }
@@ -85,6 +86,7 @@ func (r *shardRows) catalog() *catalog.Catalog { return cmp.Or(r.Node.Replica.Ca
 // Open lets the service answer, whenever the copies are ready.
 func (s *Service) Open(source Source) {
 	rows := &shardRows{Source: source, copies: make([]*serving.Copy, source.Partitions), holds: s.shard.Partitions(source.Partitions)}
+	rows.region = source.Node.Replica.Options().Self.Site
 	rows.batches.New = func() any { return &batch{reader: source.Node.Replica.NewReader()} }
 	for _, p := range rows.holds {
 		rows.copies[p] = source.Node.Replica.Copy(p)

@@ -21,6 +21,7 @@ _LINGER = 3.0
 @dataclass(eq=False)
 class Host:
     node: Node
+    region: str  # of the relay that first listed it
     ready: bool = False  # by a relay's latest word
     avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
     partitions: range = range(0)
@@ -107,7 +108,8 @@ class Discovery:
                 self._relays[relay.address] = Node(relay.address, "relay", self._current, self._pin)
         for listed in description.hosts:
             if listed.address not in self._hosts:
-                self._hosts[listed.address] = Host(Node(listed.address, "host", self._current, self._pin))
+                node = Node(listed.address, "host", self._current, self._pin)
+                self._hosts[listed.address] = Host(node, description.site)
             host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
             host.listed = time.monotonic()
             if index < count:

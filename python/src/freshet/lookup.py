@@ -164,6 +164,8 @@ class Lookup:
         host = request.asked[-1]
         try:
             answer = call.result()
+            if answer.region not in ("", host.region):  # it may have older rows than it served before it was moved
+                raise FreshetError(f"host {answer.host} is now in region {answer.region!r}, not {host.region!r}")
             if answer.HasField("good_for"):
                 request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9
             if request.expired():
