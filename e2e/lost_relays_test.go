@@ -35,9 +35,6 @@ func (c cluster) replaceAllRelaysOfEurope() (old []*local.Process) {
 
 // The survivor of an override may have been down for long, and then its log has an older list of relays.
 func TestAnOverrideDoesNotBringBackRelaysThatWereReplaced(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, missed := range map[string]bool{"control": false, "the survivor missed the change": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()

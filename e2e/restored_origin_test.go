@@ -248,9 +248,6 @@ func (c cluster) loseAnEdit(lost, afterwards []string) *trainer {
 
 // The runbook suggests `bound: off` for an outage of the origin, which is when a backup is likely to be restored.
 func TestAfterARestoreHostsGoByTheOriginsBound(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	const bound = 8 * time.Second
 	for name, lost := range map[string][]string{"control": nil, "lost": {"bound: 8s", "bound: off"}} {
 		t.Run(name, func(t *testing.T) {
@@ -276,9 +273,6 @@ func TestAfterARestoreHostsGoByTheOriginsBound(t *testing.T) {
 }
 
 func TestAfterARestoreHostsGoByTheOriginsTables(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	with := func(dimension int) []string {
 		return []string{"tables:\n", fmt.Sprintf("tables:\n  - {name: extra, format: fp32, dimension: %d}\n", dimension)}
 	}

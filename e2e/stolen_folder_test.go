@@ -323,9 +323,6 @@ func TestAReaderBelievesNoHostOfAnotherRegion(t *testing.T) {
 
 // A thief with the folder of a relay that has been removed sends one frame to a plain host, and leaves.
 func TestARemovedRelayCannotSwitchOffAHostsBound(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe")
 	removed := c.addRelay(c.Relays["europe"][0].Shard)
 	c.awaitListedRelays()
@@ -357,9 +354,6 @@ func TestARemovedRelayCannotSwitchOffAHostsBound(t *testing.T) {
 
 // docs/security.md has the nodes restarted "in turn", and the region's "on empty folders". A relay that starts empty copies its sibling.
 func TestRestartsOnEmptyFoldersUndoAThiefsCatalog(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe")
 	stolen, sibling := c.Relays["europe"][0], c.Relays["europe"][1]
 	stolen.Kill()
@@ -401,9 +395,6 @@ func TestRestartsOnEmptyFoldersUndoAThiefsCatalog(t *testing.T) {
 // docs/security.md: a stolen relay can "lie to its region and those that import through it".
 // Here america has no link to asia, and imports through europe only what europe has from the origin.
 func TestAThiefsCatalogReachesNoUnlinkedRegion(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "america", "asia", "europe")
 	listed := slices.Concat(c.Origins, c.Relays["america"], c.Relays["asia"], c.Relays["europe"])
 	c.restartEdited(listed, "\nlinks:", "\nlinks:\n  - {from: asia, to: europe, budget: 1Gbps}\n  - {from: europe, to: america, budget: 1Gbps}", "site: training", "site: training\n  egress: 500Mbps")

@@ -39,7 +39,6 @@ Hosts do not save it, since they are not ready before they hear from a relay. Re
 - We meant to refuse a file that contradicts the rows of an upgraded cluster. But the rows carry their shape, so the origin records that, and the file is reported like any other.
 - A running node refused every change to a table's line, so a node that had started from a wrong file would have refused the right one. It now guards only the lines that match the catalog.
 
-## Left as it is
+## Since then
 
-An `override` can lose the entry that added a table. The origin takes it back from any other group that has it. If every group lost it, and the files were changed too,
-running relays and hosts keep the old shape. `freshet status` then names the relays.
+Catalogs are no longer merged, and hosts save theirs: see [bug 25](bug-25-lost-catalog.md) and [bug 55](bug-55-forged-catalog.md).

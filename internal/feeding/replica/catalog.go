@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
@@ -23,6 +24,10 @@ type knownCatalog struct {
 	// learning is held through a change, and is taken before any other lock.
 	learning sync.Mutex
 	current  atomic.Pointer[catalog.Catalog]
+	// signed is the current one, as it is sent. lost and notary are explained in signed.go.
+	signed atomic.Pointer[signedCatalog]
+	lost   atomic.Pointer[[]*signedCatalog]
+	notary Notary
 	// holders is worked out from it, by partition. It is nil if the catalog has no relays for the node's site.
 	holders atomic.Pointer[[]placement.Holders]
 }
@@ -46,24 +51,47 @@ func (n *Node) Bound() time.Duration {
 	return n.options.Bound
 }
 
-// Learn adds to what the node knows. The news must have been committed to the origin's log.
+// Learn adds to what an origin node knows. The news must have been committed to the origin's log.
 func (n *Node) Learn(news *catalog.Catalog) {
+	if !n.Catalog().Includes(news) {
+		n.learn(n.sign(news))
+	}
+}
+
+// learn puts a catalog in force if it descends from the node's own.
+func (n *Node) learn(news *signedCatalog) {
 	n.catalog.learning.Lock()
 	defer n.catalog.learning.Unlock()
 	known := n.Catalog()
-	merged := known.Merge(news)
+	merged := known.Merge(news.Catalog)
 	if merged == known {
+		if own := n.catalog.signed.Load(); own != nil && news.issued > own.issued && news.Includes(known) {
+			n.catalog.signed.Store(news) // the same catalog, signed with a newer certificate
+			n.wakePeers()
+		}
+		n.keepLost(news)
 		return
 	}
-	if membership, recorded := merged.Membership(n.options.Self.Site); recorded {
-		n.catalog.holders.Store(new(membership.Holders(n.options.Shape())))
+	if merged != news.Catalog && (n.options.Self.Role == Origin || n.catalog.notary == nil) {
+		news = n.sign(merged) // from parts that an earlier release recorded
 	}
+	var holders *[]placement.Holders
+	if membership, recorded := merged.Membership(n.options.Self.Site); recorded {
+		holders = new(membership.Holders(n.options.Shape()))
+	}
+	n.catalog.holders.Store(holders)
+	n.catalog.signed.Store(news)
 	n.catalog.current.Store(merged)
+	n.forgetLost(merged)
 	if n.hooks.CatalogChanged != nil {
 		n.hooks.CatalogChanged(merged)
 	}
 	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound, "revision", merged.Revision)
 	n.prepareTables()
+	n.wakePeers()
+}
+
+func (n *Node) wakePeers() {
 	for _, peer := range n.Peers() {
 		peer.Wake()
 	}
@@ -124,28 +152,69 @@ func (c *Copy) markUnrecordedTables() {
 	}
 }
 
-// catalogToSend returns the catalog if the peer is downstream and has not been sent it yet.
-// Call it after the frame's rows have been read.
-func (p *Peer) catalogToSend() []byte {
-	known := p.node.Catalog()
-	downstream := p.direction == Downstream || p.direction == Alongside && p.fed.Load()
-	if !downstream || known == p.catalogSent {
-		return nil
+// writeCatalog adds the catalog to a frame, if the peer has not been sent it yet and is downstream. A relay of
+// the same region gets it even unfed, so that it can learn of its removal. Call it after the frame's rows have been read.
+func (p *Peer) writeCatalog(frame *wire.Frame) {
+	own := p.node.catalog.signed.Load()
+	sibling := p.Local() && p.Remote.Role == Relay
+	downstream := p.direction == Downstream || p.direction == Alongside && (p.fed.Load() || sibling)
+	if !downstream || own == p.catalogSent {
+		frame.ReturnedCatalog = p.catalogToReturn() // a frame has room for only one
+		return
 	}
-	p.catalogSent = known
-	return known.Encode()
+	p.catalogSent = own
+	frame.Catalog, frame.CatalogSignature = own.message.Catalog, own.message.Signature
 }
 
-// receiveCatalog believes only a peer that is upstream. Of two relays, that is one to which the other has subscribed.
-func (p *Peer) receiveCatalog(encoded []byte) error {
-	upstream := p.direction == Upstream || p.direction == Alongside && p.subscribed.Load()
-	if !upstream || len(encoded) == 0 {
+// readCatalog hears only a peer that is upstream, a relay of the same region, or one to which this node has subscribed.
+func (p *Peer) readCatalog(frame *wire.Frame) error {
+	p.receiveReturned(frame.ReturnedCatalog)
+	sibling := p.Local() && p.Remote.Role == Relay
+	upstream := p.direction == Upstream || p.direction == Alongside && (p.subscribed.Load() || sibling)
+	if !upstream || len(frame.Catalog) == 0 {
 		return nil
 	}
-	news, err := catalog.Decode(encoded)
+	news, err := p.node.verify(&wire.SignedCatalog{Catalog: frame.Catalog, Signature: frame.CatalogSignature})
 	if err != nil {
-		return fmt.Errorf("malformed frame from %s: %w", p.Remote.Name, err)
+		// A relay that was cut off while the authority was replaced has an old signature. That does no harm unless it has news.
+		claimed, malformed := catalog.Decode(frame.Catalog)
+		if known := p.node.Catalog(); malformed == nil && known != nil && known.Includes(claimed) && claimed.Revision <= known.Revision {
+			return nil
+		}
+		return fmt.Errorf("bad catalog from %s: %w", p.Remote.Name, err)
 	}
-	p.node.Learn(news)
+	p.node.learn(news)
+	p.catalog.Store(news.Catalog)
 	return nil
+}
+
+// sharesCatalog reports whether the node knows all that the peer's catalog says. If not, it must take no
+// rows from the peer: it would grow fresh under a bound or a shape that those rows were not published under.
+func (p *Peer) sharesCatalog() bool {
+	known := p.node.Catalog()
+	if known == nil {
+		return p.node.catalog.notary == nil // or a relay could set a host's bound by sending no catalog at all
+	}
+	return !known.Forks(p.catalog.Load())
+}
+
+// Unlisted reports whether the peer is a relay that the catalog leaves out: one that has been removed, or is not
+// added yet. Its certificate is still good, so each node must see to it that it is neither fed nor believed.
+func (p *Peer) Unlisted() bool {
+	membership, recorded := p.node.Catalog().Membership(p.Remote.Site)
+	return p.Remote.Role == Relay && recorded && !membership.Relays.Has(p.Remote.Name) && !membership.Other.Has(p.Remote.Name)
+}
+
+// endUnlisted ends the copy's sessions with such relays.
+func (c *Copy) endUnlisted() {
+	for _, out := range slices.Clone(c.Outbound) {
+		if out.Peer.Unlisted() {
+			out.end()
+		}
+	}
+	for _, in := range slices.Clone(c.Inbound) {
+		if in.Peer.Unlisted() {
+			in.Unsubscribe()
+		}
+	}
 }

@@ -101,7 +101,7 @@ func (p *Peer) replaceable() bool {
 var noReport = &health.Report{}
 
 func (p *Peer) healthReport() *health.Report {
-	if report := p.health.Load(); report != nil {
+	if report := p.health.Load(); report != nil && !p.Unlisted() {
 		return report
 	}
 	return noReport
@@ -112,6 +112,9 @@ type connections struct{ remoteRelays, localRelays, hosts []health.Peer }
 
 func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connections) {
 	for _, p := range peers {
+		if p.Unlisted() {
+			continue
+		}
 		gauges := p.Gauges(now)
 		each := health.Peer{
 			Name: p.Remote.Name, Site: p.Remote.Site, Incarnation: p.Remote.Incarnation,

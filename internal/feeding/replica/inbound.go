@@ -165,6 +165,10 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		in.rejectDiverged(context.Now, message.Position.GetCurrent())
 		return
 	}
+	if !in.Peer.sharesCatalog() {
+		in.Unsubscribe()
+		return
+	}
 	if err := in.apply(context, incarnation, message); err != nil {
 		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
 		in.Unsubscribe()

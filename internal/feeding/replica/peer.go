@@ -35,6 +35,8 @@ type Peer struct {
 	closed    atomic.Bool
 	offer     atomic.Pointer[Offer]         // the remote's
 	health    atomic.Pointer[health.Report] // the remote's, or nil
+	// catalog is the last that the remote has sent down, or nil.
+	catalog atomic.Pointer[catalog.Catalog]
 	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
 	fed, subscribed atomic.Bool
 
@@ -46,8 +48,11 @@ type Peer struct {
 	dispatcher Dispatcher
 	// Only Next uses these.
 	scratch     feed.Scratch
-	catalogSent *catalog.Catalog
+	catalogSent *signedCatalog
 	nextReport  time.Duration
+	// returned has the catalogs that were handed up while the remote's was returnedTo.
+	returned   []*catalog.Catalog
+	returnedTo *catalog.Catalog
 
 	mu sync.Mutex
 	// report is the last one received.
@@ -123,8 +128,13 @@ func (p *Peer) Closed() bool { return p.closed.Load() }
 // Local reports whether the peer is in this node's site.
 func (p *Peer) Local() bool { return p.Remote.Site == p.node.options.Self.Site }
 
-// Offered returns the peer's last offer, which is empty until it has made one.
-func (p *Peer) Offered() *Offer { return p.offer.Load() }
+// Offered returns the peer's last offer, which is empty until it has made one, and while it is unlisted.
+func (p *Peer) Offered() *Offer {
+	if p.Unlisted() {
+		return &Offer{}
+	}
+	return p.offer.Load()
+}
 
 // tick wakes the connection if it has a ping or a header to send.
 func (p *Peer) tick(now time.Duration) {
@@ -202,7 +212,7 @@ func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
 	}
 }
 
-func (p endpoint) WriteTrailer(frame *wire.Frame) { frame.Catalog = p.catalogToSend() }
+func (p endpoint) WriteTrailer(frame *wire.Frame) { p.writeCatalog(frame) }
 
 func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
 	if frame.Offer != nil {
@@ -216,7 +226,7 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 		p.report, p.reportArrived = frame.Report, now
 		p.mu.Unlock()
 	}
-	if err := p.receiveCatalog(frame.Catalog); err != nil {
+	if err := p.readCatalog(frame); err != nil {
 		return err
 	}
 	for _, hooks := range p.node.hooks.Peers {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,43 +22,110 @@ type Poll struct {
 	Evidence placement.Evidence
 	// StageLasted has, by region, a time for which its change has been at the present stage.
 	StageLasted map[string]time.Duration
-	// LeastRevision is the lowest to give to new settings. If it follows the wall clock, an origin
-	// that was restored from a backup still records revisions above those that the regions know.
+	// LeastRevision is the lowest to give to a new catalog. If it follows the wall clock, an origin
+	// that was restored from a backup does not use the revisions again that it has lost.
 	LeastRevision uint64
+	// Lost has catalogs that the origin once recorded, and that the one to amend may not include.
+	Lost []*Catalog
+	// MayReshape lets a lost catalog be replaced by one that gives a table another shape. That hides the
+	// regions' rows of the table, so it must wait while they hold rows whose loss nobody has accepted.
+	MayReshape bool
 }
 
 // Amend returns the catalog with all that more than half of the origin nodes' files agree on, so
 // that one wrong file decides nothing. If there is nothing to add or change, it returns c itself.
 // There is no first catalog until they agree on a bound.
 func (c *Catalog) Amend(poll Poll) *Catalog {
-	amendment := &Catalog{Tables: map[string]row.Table{}}
-	if c != nil {
-		amendment.Revision, amendment.Bound, amendment.LongestBound = c.Revision, c.Bound, c.LongestBound
-	}
-	next := max(amendment.Revision+1, poll.LeastRevision)
-	if bound, agreed := poll.bound(); agreed {
-		amendment.Bound = bound
-	} else if c == nil {
+	if _, agreed := poll.bound(); !agreed && c == nil {
 		return nil
 	}
-	if c != nil && amendment.Bound != c.Bound {
-		amendment.LongestBound = c.AnyBound()
+	amended := c.draft()
+	next := max(amended.Revision+1, poll.LeastRevision)
+	for _, lost := range poll.Lost {
+		next = max(next, lost.Revision+1)
 	}
-	amendment.Relays, amendment.Changes = c.amendRelays(poll, next)
+	amended.addTables(poll)
+	amended.amendBound(c, poll, next)
+
+	parents := []*Catalog{c}
+	newestFirst := func(a, b *Catalog) int { return cmp.Compare(b.Revision, a.Revision) }
+	for _, lost := range slices.SortedStableFunc(slices.Values(poll.Lost), newestFirst) {
+		included := slices.ContainsFunc(parents, func(parent *Catalog) bool { return parent.Includes(lost) })
+		if c.stamped() && !included && (poll.MayReshape || !amended.reshapes(lost)) {
+			amended.absorb(lost, lost.lastShared(parents), next, poll)
+			parents = append(parents, lost)
+		}
+	}
+	if len(parents) == 1 { // otherwise the poll's evidence is about other lists
+		amended.Relays, amended.Changes = c.amendRelays(poll, next)
+		if c.stamped() && len(amended.Tables) == len(c.Tables) && amended.Settings.equal(c.Settings) {
+			return c
+		}
+	}
+	amended.stamp(next, parents)
+	return amended
+}
+
+// draft returns a copy that may be changed.
+func (c *Catalog) draft() *Catalog {
+	draft := &Catalog{}
+	if c != nil {
+		*draft = *c
+	}
+	draft.Tables, draft.Relays, draft.Changes = copyOf(draft.Tables), copyOf(draft.Relays), copyOf(draft.Changes)
+	return draft
+}
+
+// copyOf never returns nil.
+func copyOf[V any](original map[string]V) map[string]V {
+	copied := map[string]V{}
+	maps.Copy(copied, original)
+	return copied
+}
+
+func (c *Catalog) addTables(poll Poll) {
 	for _, file := range poll.Files {
-		for name, table := range file.Tables {
+		for _, name := range file.Names() {
+			table := file.Tables[name]
 			if _, recorded := c.Table(name); recorded || !poll.agrees(func(other *Catalog) bool { return other.Tables[name] == table }) {
 				continue
 			}
-			if shape, certain := poll.shapeOf(name, table); certain {
-				amendment.Tables[name] = shape
+			if shape, certain := poll.shapeOf(name, table); certain && len(c.Tables) < MaxTables {
+				c.Tables[name] = shape
 			}
 		}
 	}
-	if c == nil || !amendment.Settings.equal(c.Settings) {
-		amendment.Revision = next
+}
+
+// amendBound gives a draft the files' bound, and keeps track of the longer ones that some node may still go by.
+func (c *Catalog) amendBound(before *Catalog, poll Poll, revision uint64) {
+	if bound, agreed := poll.bound(); agreed {
+		c.Bound = bound
 	}
-	return c.Merge(amendment)
+	switch {
+	case before == nil:
+	case c.Bound != before.Bound:
+		c.LongestBound, c.BoundSince = before.AnyBound(), revision
+	case c.LongestBound == 0:
+	case !before.stamped():
+		c.BoundSince = revision
+	case c.knownToAllRelays(poll.Evidence, c.BoundSince):
+		c.LongestBound, c.BoundSince = 0, 0
+	}
+}
+
+// knownToAllRelays reports whether every relay has a revision, and cannot forget it (rule 2 in placement/change.go).
+// A host that restarts is then told of it by any relay that it catches up with.
+func (c *Catalog) knownToAllRelays(evidence placement.Evidence, revision uint64) bool {
+	for region := range c.Relays {
+		membership, _ := c.Membership(region)
+		for _, relay := range membership.Everyone() {
+			if evidence.Reports[relay.Name].Revision < revision {
+				return false
+			}
+		}
+	}
+	return evidence.AllLogged(revision)
 }
 
 // amendRelays takes each region one step toward the list on which most files agree. A new region has its list at once.

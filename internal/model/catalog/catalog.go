@@ -27,13 +27,15 @@ const MaxTables = 10_000
 // Catalog is what the origin has recorded. It is never changed once shared.
 // A nil *Catalog is one of which nothing is known yet.
 //
-// A table, once recorded, keeps its shape for good, and the settings are numbered. So
-// catalogs that were learned in any order, or from any number of nodes, merge to the same one.
+// Each change is a new catalog, which replaces those that it descends from, whole. So catalogs that
+// were learned in any order, or from any number of nodes, merge to the same one. See lineage.go.
 type Catalog struct {
 	// Tables has the identity of each name, which includes its shape.
 	Tables map[string]row.Table
-	// Revision rises with each change of the Settings.
+	// Revision rises with each change.
 	Revision uint64
+	// Lineage names the newest catalogs that this one descends from, in order, and then itself.
+	Lineage []Stamp `json:",omitempty"`
 	Settings
 }
 
@@ -48,10 +50,12 @@ type Settings struct {
 	// LongestBound is the longest of the bounds that were in force before this one. A
 	// node that is cut off may still go by it. Where there was no limit, it is [Forever].
 	LongestBound time.Duration `json:",omitzero"`
+	// BoundSince is set with LongestBound. It is a revision from which on the present bound has been in force.
+	BoundSince uint64 `json:",omitzero"`
 }
 
 func (s Settings) equal(other Settings) bool {
-	return s.Bound == other.Bound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal) &&
+	return s.Bound == other.Bound && s.LongestBound == other.LongestBound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal) &&
 		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal)
 }
 
@@ -99,15 +103,24 @@ func (c *Catalog) Names() []string {
 	return slices.Sorted(maps.Keys(c.Tables))
 }
 
-// Merge returns all that either catalog says. If the other adds nothing, it returns c itself.
-// Where the two give one name different shapes, c prevails.
+// Merge returns the other catalog if that descends from c, and otherwise c itself.
 func (c *Catalog) Merge(other *Catalog) *Catalog {
-	if c == nil {
+	switch {
+	case c == nil:
 		return other
-	}
-	if other == nil || other == c {
+	case other == nil || other == c:
+		return c
+	case other.stamped() && !c.Includes(other) && other.Includes(c):
+		return other
+	case other.stamped() || c.stamped():
 		return c
 	}
+	return c.mergeUnstamped(other)
+}
+
+// mergeUnstamped replays the logs of earlier releases, which added tables under
+// one revision. Where the two give one name different shapes, c prevails.
+func (c *Catalog) mergeUnstamped(other *Catalog) *Catalog {
 	merged := &Catalog{Tables: map[string]row.Table{}, Revision: c.Revision, Settings: c.Settings}
 	maps.Copy(merged.Tables, c.Tables)
 	for _, name := range other.Names() {
@@ -144,6 +157,9 @@ func Decode(encoded []byte) (*Catalog, error) {
 	}
 	if len(c.Tables) > MaxTables || c.Bound < 0 {
 		return nil, fmt.Errorf("malformed catalog: it has %d tables and a bound of %v", len(c.Tables), c.Bound)
+	}
+	if len(c.Lineage) > maxLineage {
+		return nil, fmt.Errorf("malformed catalog: its lineage has %d entries", len(c.Lineage))
 	}
 	for name, table := range c.Tables {
 		if !table.Valid() || !table.Named(name) {

@@ -73,7 +73,7 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 	// Addresses, and whether a relay serves, bear on no promise.
 	m.Relays, m.Other = m.Relays.updatedFrom(wanted), m.Other.updatedFrom(wanted)
 	enter := func(stage Stage, relays, other List) Membership {
-		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, Floors: m.Floors}}
+		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, TookOver: m.TookOver, Floors: m.Floors}}
 	}
 	onCourse := slices.Equal(wanted, m.Goal())
 	switch {
@@ -89,6 +89,7 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 	case m.Stage == Announced && evidence.AllLogged(m.Since):
 		return enter(Joining, m.Relays, m.Other)
 	case m.Stage == Joining && m.Awaited(evidence).none():
+		m.TookOver = revision
 		return enter(Leaving, m.Other, m.Relays)
 	}
 	return m

@@ -39,13 +39,16 @@ type Change struct {
 	Other List `json:",omitzero"`
 	// Since is the revision of the catalog at which the stage began.
 	Since uint64 `json:",omitzero"`
+	// TookOver is the revision at which the present Relays began to import.
+	TookOver uint64 `json:",omitzero"`
 	// Floors has a version for each Raft group. No relay that has left ever imported a row above it.
 	Floors []row.Version `json:",omitzero"`
 }
 
 // Equal reports whether two changes are the same in every way.
 func (c Change) Equal(other Change) bool {
-	return c.Stage == other.Stage && c.Since == other.Since && slices.Equal(c.Other, other.Other) && slices.Equal(c.Floors, other.Floors)
+	return c.Stage == other.Stage && c.Since == other.Since && c.TookOver == other.TookOver &&
+		slices.Equal(c.Other, other.Other) && slices.Equal(c.Floors, other.Floors)
 }
 
 // Goal returns the list that will remain when the change is over.

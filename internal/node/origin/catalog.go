@@ -64,6 +64,7 @@ func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.Catal
 		Cluster: o.self.Cluster, ClusterId: string(o.cluster.ID()), Node: o.self.Name,
 		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(), Logged: o.loggedCatalogs(),
 	}
+	o.describeLost(response)
 	tables, complete := o.replica.TablesHeld()
 	for _, table := range tables {
 		response.TablesHeld = append(response.TablesHeld, uint64(table))
@@ -77,9 +78,10 @@ func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.Catal
 // pollCatalog does steps 1 and 2 until ctx ends.
 func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *changeObserver) {
 	var due time.Duration
+	var losses lossTimer
 	for now := range clock.Ticks(ctx, pollSoon) {
 		known := o.replica.Catalog()
-		if now < due && known != nil && o.watcher.Current().Disagreement(known) == nil {
+		if now < due && known != nil && o.watcher.Current().Disagreement(known) == nil && len(o.replica.LostCatalogs()) == 0 {
 			continue
 		}
 		due = now + pollEvery
@@ -89,6 +91,10 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 		poll, complete := o.poll(ctx, others)
 		// The first catalog must not contradict rows that are still being loaded, or that only a silent node holds.
 		known = o.replica.Catalog()
+		if len(complete) < o.shape.Partitions {
+			losses = lossTimer{} // a group that has had no leader cannot know whether it is behind
+		}
+		poll.MayReshape = losses.lasted(now, known, poll.Lost) && poll.MayReshape
 		if known == nil && len(complete) < o.shape.Partitions {
 			continue
 		}
@@ -110,6 +116,7 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	nodes := o.watcher.Current().Origin.Nodes
 	poll.Nodes, complete = len(nodes), map[partition.ID]bool{}
 	poll.Evidence = placement.Evidence{Shape: o.shape, Groups: make([]placement.Logged, o.shape.Groups)}
+	poll.MayReshape = true
 	poll.LeastRevision = uint64(max(0, time.Now().Unix()))
 	var asking sync.WaitGroup
 	var adding sync.Mutex
@@ -126,6 +133,7 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 			adding.Lock()
 			defer adding.Unlock()
 			poll.Files = append(poll.Files, file)
+			addLost(&poll, answer)
 			addLogged(poll.Evidence.Groups, answer.Logged)
 			for _, table := range answer.TablesHeld {
 				poll.Held = append(poll.Held, row.Table(table))

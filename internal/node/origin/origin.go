@@ -151,6 +151,9 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
+	if credentials != nil {
+		o.replica.SetNotary(o.notary())
+	}
 	o.steering = newSteering(o)
 	o.checkup = newCheckup(o)
 	o.metrics = newMetrics(o)
@@ -216,6 +219,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
+	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })

@@ -42,7 +42,7 @@ type changeObserver struct {
 
 func (c *changeObserver) addTo(ctx context.Context, poll *catalog.Poll, known *catalog.Catalog) {
 	poll.StageLasted = c.stages.Observe(clock.Now(), known)
-	if known.Changing() {
+	if known.Changing() || known != nil && known.LongestBound != 0 {
 		poll.Evidence.Reports = c.monitor.RelayEvidence(ctx)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -51,6 +52,7 @@ type Node struct {
 	Cache    *checkpoint.Cache
 	Cluster  *idcheck.Checker
 
+	catalog *catalogCache
 	options Options
 	log     *slog.Logger
 	loaded  atomic.Bool
@@ -60,11 +62,12 @@ type Node struct {
 // Open claims the data folder. The node holds no rows until Run.
 func Open(options Options) (*Node, error) {
 	log := options.Replica.Options().Log
-	cache, err := checkpoint.OpenCache(options.Folder, options.Owner, options.Replica.Options().Target, log)
+	catalog := &catalogCache{node: options.Replica.Node, folder: options.Folder, log: log}
+	cache, err := checkpoint.OpenCache(catalogFirst{options.Folder, catalog}, options.Owner, options.Replica.Options().Target, log)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Replica: options.Replica, Cache: cache, options: options, log: log}
+	n := &Node{Replica: options.Replica, Cache: cache, catalog: catalog, options: options, log: log}
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
@@ -77,6 +80,11 @@ func Open(options Options) (*Node, error) {
 		return nil // the cache writes no rows until it has written the id
 	}, log)
 	n.Exchange.Cluster = n.Cluster
+	if credentials := options.Port.Credentials(); credentials != nil {
+		n.Replica.SetNotary(trust.Notary{Credentials: credentials, Cluster: n.Cluster.ID})
+	}
+	catalog.label = func() string { return options.Replica.Options().Self.Cluster + ", " + n.Cluster.ID().Describe() }
+	catalog.load()
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
 	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Claim().Standing == clusterid.Foreign }))
 	registerMetrics(options.Port.Metrics, cache)
@@ -120,6 +128,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.Exchange.Run(ctx, n.options.Port.Feeds) })
+	tasks.Go(func() error { n.catalog.keepSaved(ctx); return nil })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
 	tasks.Go(func() error { headroom.Trim(ctx); return nil })
 	saverEnded := make(chan struct{})

@@ -40,6 +40,7 @@ const garbageBytes = 16 << 20
 
 var (
 	errStarting    = errors.New("starting")
+	errNoCatalog   = errors.New("this relay has not heard of the cluster's tables yet: check its link to the origin")
 	errServesOther = errors.New("its file has changed what it serves: restart it")
 )
 
@@ -59,7 +60,6 @@ type relay struct {
 	watcher  *config.Watcher
 	node     *regional.Node
 	importer *importer.Node
-	catalog  catalogCache
 	monitor  *status.Relay
 	disk     *diskWatch
 	plan     atomic.Pointer[route.Plan]
@@ -97,8 +97,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	r.catalog = catalogCache{node: r.node.Replica.Node, folder: folder, label: r.catalogLabel, log: options.Log}
-	r.catalog.load()
 	r.disk = newDiskWatch(folder, watcher.Current().Staleness.Target)
 	watcher.Recorded = r.node.Replica.Catalog
 	r.others = newOtherHosts(options.Security.Credentials)
@@ -142,7 +140,6 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	tasks.Go(func() error { return listener.Serve(ctx) })
 	tasks.Go(func() error { return r.node.Run(ctx) })
 	tasks.Go(func() error { r.watcher.Run(ctx, r.apply); return nil })
-	tasks.Go(func() error { r.catalog.keepSaved(ctx); return nil })
 	tasks.Go(func() error { r.holdShare(ctx); return nil })
 	tasks.Go(func() error { watchProcess(ctx, r.node.Replica.Node); return nil })
 	go r.disk.run(ctx)
@@ -222,8 +219,4 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Port:  listener,
 		Pacer: r.pacer,
 	}
-}
-
-func (r *relay) catalogLabel() string {
-	return r.watcher.Current().Fingerprint() + ", " + r.node.Cluster.ID().Describe()
 }

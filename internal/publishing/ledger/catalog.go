@@ -5,10 +5,10 @@ import (
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
-// kindCatalog is followed by an encoded catalog, which is merged into the group's. It takes no version.
+// kindCatalog is followed by an encoded catalog, which replaces the group's if it descends from that. It takes no version.
 //
-// Group 0's log decides: if two leaders in turn propose different shapes for one name, the first
-// entry stands. Every other group logs a copy of what group 0 decided, so that whichever
+// Group 0's log decides: of two amendments to one catalog, the first entry stands, and the second
+// is made again on top of it. Every other group logs a copy of what group 0 decided, so that whichever
 // node has a group's rows also knows their tables, with or without a member of group 0.
 const kindCatalog = 10
 

@@ -73,7 +73,11 @@ type CatalogResponse struct {
 	TablesHeld         []uint64 `protobuf:"fixed64,5,rep,packed,name=tables_held,json=tablesHeld,proto3" json:"tables_held,omitempty"`
 	CompletePartitions []uint32 `protobuf:"varint,6,rep,packed,name=complete_partitions,json=completePartitions,proto3" json:"complete_partitions,omitempty"`
 	// For each group of which it has a member.
-	Logged        []*LoggedCatalog `protobuf:"bytes,75,rep,name=logged,proto3" json:"logged,omitempty"`
+	Logged []*LoggedCatalog `protobuf:"bytes,75,rep,name=logged,proto3" json:"logged,omitempty"`
+	// Encoded catalogs that the origin once recorded, and that `recorded` does not include.
+	Lost [][]byte `protobuf:"bytes,76,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Some region holds publishes that a group of this node has lost.
+	Behind        bool `protobuf:"varint,77,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +166,20 @@ func (x *CatalogResponse) GetLogged() []*LoggedCatalog {
 		return x.Logged
 	}
 	return nil
+}
+
+func (x *CatalogResponse) GetLost() [][]byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *CatalogResponse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // LoggedCatalog is a placement.Logged.
@@ -1585,7 +1603,7 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x10\n" +
-	"\x0eCatalogRequest\"\x9a\x02\n" +
+	"\x0eCatalogRequest\"\xc6\x02\n" +
 	"\x0fCatalogResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x18\n" +
@@ -1596,7 +1614,9 @@ const file_report_proto_rawDesc = "" +
 	"\vtables_held\x18\x05 \x03(\x06R\n" +
 	"tablesHeld\x12/\n" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\x128\n" +
-	"\x06logged\x18K \x03(\v2 .freshet.report.v1.LoggedCatalogR\x06logged\"[\n" +
+	"\x06logged\x18K \x03(\v2 .freshet.report.v1.LoggedCatalogR\x06logged\x12\x12\n" +
+	"\x04lost\x18L \x03(\fR\x04lost\x12\x16\n" +
+	"\x06behind\x18M \x01(\bR\x06behind\"[\n" +
 	"\rLoggedCatalog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +

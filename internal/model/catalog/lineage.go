@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/placement"
+)
+
+// Revisions alone cannot order two catalogs. An origin that is restored from a backup, or overridden,
+// goes on from an old one, while the regions hold what it has lost:
+//
+//	1 ── 2 ── 3        lost, and held by the regions
+//	 └──────── 4       recorded by the restored origin
+//
+// If 3 prevailed, the regions would keep a bound that the origin no longer has. If 4 did, they would
+// go back to relays that 3 replaced. So a catalog names those that it descends from, and replaces no other.
+// A node that holds 3 hands it back to the origin, which records a 5 that descends from both (see absorb).
+
+// maxLineage is how many catalogs a lineage names. One that is older than all of those is taken for an ancestor.
+const maxLineage = 64
+
+// Stamp names one catalog. The hash tells apart two that were given the same revision.
+type Stamp struct {
+	Revision uint64 `json:"r"`
+	Hash     uint32 `json:"h"`
+}
+
+// stamped reports whether the catalog has a lineage. One from a file, or from an earlier release, has none.
+func (c *Catalog) stamped() bool { return c != nil && len(c.Lineage) > 0 }
+
+// stamp gives a catalog that is not shared yet its revision, and a lineage that has all of its parents'.
+func (c *Catalog) stamp(revision uint64, parents []*Catalog) {
+	c.Revision, c.Lineage = revision, nil
+	for _, parent := range parents {
+		if parent != nil {
+			c.Lineage = append(c.Lineage, parent.Lineage...)
+		}
+	}
+	slices.SortFunc(c.Lineage, func(a, b Stamp) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Hash, b.Hash)) })
+	c.Lineage = slices.Compact(c.Lineage)
+	sum := sha256.Sum256(c.Encode())
+	c.Lineage = append(c.Lineage, Stamp{Revision: revision, Hash: binary.BigEndian.Uint32(sum[:])})
+	c.Lineage = c.Lineage[max(0, len(c.Lineage)-maxLineage):]
+}
+
+// Includes reports whether c is the other catalog, or was recorded in the knowledge of it.
+func (c *Catalog) Includes(other *Catalog) bool {
+	switch {
+	case other == nil || other == c:
+		return true
+	case c == nil:
+		return false
+	case !other.stamped():
+		return c.stamped() || c.mergeUnstamped(other) == c
+	case len(c.Lineage) == maxLineage && other.Revision < c.Lineage[0].Revision:
+		return true
+	}
+	return slices.Contains(c.Lineage, other.Lineage[len(other.Lineage)-1])
+}
+
+// Forks reports whether each of two catalogs was recorded without the knowledge of the other.
+func (c *Catalog) Forks(other *Catalog) bool {
+	return c.stamped() && other.stamped() && !c.Includes(other) && !other.Includes(c)
+}
+
+// lastShared returns the revision of the newest catalog that c and one of some others both descend from, or zero.
+func (c *Catalog) lastShared(others []*Catalog) uint64 {
+	for _, stamp := range slices.Backward(c.Lineage) {
+		if slices.ContainsFunc(others, func(other *Catalog) bool { return slices.Contains(other.Lineage, stamp) }) {
+			return stamp.Revision
+		}
+	}
+	return 0
+}
+
+// reshapes reports whether c gives some table of another catalog a different shape.
+func (c *Catalog) reshapes(other *Catalog) bool {
+	for name, theirs := range other.Tables {
+		if ours, recorded := c.Table(name); recorded && ours != theirs {
+			return true
+		}
+	}
+	return false
+}
+
+// absorb adds what a lost catalog knows to one that is about to be recorded under a revision.
+// The two have the catalog of revision shared in common. The origin's bound and shapes stand.
+func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
+	for _, name := range lost.Names() {
+		ours, recorded := c.Tables[name]
+		theirs := lost.Tables[name]
+		// A group that did not lose its log may hold rows in the lost shape. They must not be hidden.
+		onlyTheirsHeld := slices.Contains(poll.Held, theirs) && !slices.Contains(poll.Held, ours)
+		if !recorded && len(c.Tables) < MaxTables || recorded && onlyTheirsHeld {
+			c.Tables[name] = theirs
+		}
+	}
+	if lost.AnyBound() > c.AnyBound() {
+		c.LongestBound = lost.AnyBound()
+	}
+	if c.LongestBound != 0 {
+		c.BoundSince = revision
+	}
+	for _, region := range slices.Sorted(maps.Keys(lost.Relays)) {
+		theirs, _ := lost.Membership(region)
+		ours, _ := c.Membership(region)
+		c.setMembership(region, ours.Reconcile(theirs, shared, revision))
+	}
+}
+
+func (c *Catalog) setMembership(region string, membership placement.Membership) {
+	c.Relays[region] = membership.Relays
+	delete(c.Changes, region)
+	if membership.Since != 0 {
+		c.Changes[region] = membership.Change
+	}
+}
