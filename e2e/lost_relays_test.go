@@ -79,9 +79,6 @@ func TestAnOverrideDoesNotBringBackRelaysThatWereReplaced(t *testing.T) {
 
 // A relay that was down while it was replaced has the old list in its file and on its disk.
 func TestAHostThatMeetsAReplacedRelayStillFindsTheNewOnes(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, returns := range map[string]bool{"control": false, "the old relay returns": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()

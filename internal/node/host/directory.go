@@ -28,6 +28,8 @@ const (
 	// relaysFile remembers the region's relays, an address a line, so that a
 	// host can restart while the one on its command line is down or gone.
 	relaysFile = "relays"
+	// maxRemembered bounds what a relay that describes ever more addresses can make a host keep.
+	maxRemembered = 4096
 	// askPatience is how long one relay may take to answer.
 	askPatience = time.Second
 	// askRest is the least time between two rounds of asking.
@@ -51,7 +53,9 @@ type directory struct {
 	// relays is whom to ask: those given on the command line, and those remembered
 	// on the disk or described since. Only join and then follow touch these.
 	relays, given, remembered []string
-	doubt                     chan struct{}
+	// saved says that the disk has the remembered ones.
+	saved bool
+	doubt chan struct{}
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
 
@@ -71,6 +75,7 @@ func newDirectory(options Options, folder disk.FS) *directory {
 		text, err := io.ReadAll(r)
 		d.remembered = strings.Fields(string(text))
 		d.addRelays(d.remembered...)
+		d.saved = err == nil
 		return err
 	})
 	return d
@@ -110,9 +115,10 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 }
 
 // follow keeps the description up to date until ctx ends. The caller owns the data folder.
-func (d *directory) follow(ctx context.Context, own func() clusterid.ID) {
+// confirmed reports whether a description is known to be up to date.
+func (d *directory) follow(ctx context.Context, own func() clusterid.ID, confirmed func(*freshetv1.DescribeResponse) bool) {
 	for {
-		d.rememberRelays()
+		d.rememberRelays(confirmed(d.description.Load()))
 		if !clock.Sleep(ctx, followRest/2+rand.N(followRest)) {
 			return
 		}
@@ -134,15 +140,21 @@ func (d *directory) askSoon() {
 	}
 }
 
-// rememberRelays keeps the described relays as those to ask, now and after a restart.
-func (d *directory) rememberRelays() {
+// rememberRelays adds the described relays to those to ask, now and after a restart. It forgets the others only if the
+// description is confirmed: one from a relay that was down while it was replaced names none of those that still run.
+func (d *directory) rememberRelays(confirmed bool) {
 	var addresses []string
+	if !confirmed {
+		addresses = slices.Clone(d.remembered)
+	}
 	for _, relay := range d.description.Load().Relays {
-		addresses = append(addresses, relay.Address)
+		if !slices.Contains(addresses, relay.Address) && len(addresses) < maxRemembered {
+			addresses = append(addresses, relay.Address)
+		}
 	}
 	d.relays = slices.Clone(d.given)
 	d.addRelays(addresses...)
-	if slices.Equal(addresses, d.remembered) {
+	if d.saved && slices.Equal(addresses, d.remembered) {
 		return
 	}
 	err := checkpoint.Write(d.folder, relaysFile, d.region, func(w io.Writer) error {
@@ -151,8 +163,8 @@ func (d *directory) rememberRelays() {
 	})
 	if err != nil {
 		d.log.Warn("cannot remember the region's relays", "error", err)
-		return
 	}
+	d.saved = err == nil
 	d.remembered = addresses
 }
 

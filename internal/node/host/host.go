@@ -153,7 +153,12 @@ func (h *host) joinAndRun(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return node.Run(ctx) })
 	tasks.Go(func() error { h.followRelays(ctx, node); return nil })
-	tasks.Go(func() error { h.directory.follow(ctx, node.Cluster.ID); return nil })
+	tasks.Go(func() error {
+		h.directory.follow(ctx, node.Cluster.ID, func(described *freshetv1.DescribeResponse) bool {
+			return node.Ready() == nil && describesAllRelays(described, node.Replica.Catalog())
+		})
+		return nil
+	})
 	tasks.Go(func() error {
 		status.ReportHost(ctx, node.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
 		return nil

@@ -34,6 +34,12 @@ func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 	}
 }
 
+// describesAllRelays reports whether a description has every relay of its region that a catalog has.
+func describesAllRelays(described *freshetv1.DescribeResponse, recorded *catalog.Catalog) bool {
+	membership, _ := recorded.Membership(described.Site)
+	return len(membership.Everyone().Without(config.DescribedMembership(described).Everyone())) == 0
+}
+
 // relaysToDial lists the relays that hold any of a shard's partitions. Only the catalog says whom the host takes
 // rows from. The description may be newer, so its relays are dialled too: each begins by sending its catalog.
 func relaysToDial(shard partition.Shard, recorded *catalog.Catalog, described *freshetv1.DescribeResponse) []link.Remote {
