@@ -190,9 +190,6 @@ func TestAShardThatLosesBothRelaysIsStillReadFromItsPlainHosts(t *testing.T) {
 
 // The old relays are by now the only nodes that answer lookups.
 func TestStatusCallsNoRelaySafeToStopWhileItsReplacementsAreDown(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
 	plan.Copies = 0
 	c := start(t, plan)

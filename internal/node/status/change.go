@@ -56,9 +56,28 @@ func warnOfChanges(status *freshetv1.StatusResponse, cluster *config.Config, rec
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
+		if membership := cluster.Membership(recorded, unlisted[name].Region); !m.canSpare(unlisted[name], membership, evidence) {
+			m.warn(relaysChanging, name, "is running, but is not one of its region's relays. If you removed it, do not stop it yet: "+
+				"some of its partitions lack two listed relays that are ready and well. If it is new, add it to every origin node's file")
+			continue
+		}
 		m.warn(relayUnlisted, name, "is running, but is not one of its region's relays. If you removed it, it is now safe to stop. If it is new, add it to every origin node's file")
 	}
 	sortWarnings(status.Warnings)
+}
+
+// canSpare reports whether each partition of an unlisted relay has two listed ones that are reporting, ready and not sick.
+func (m *merger) canSpare(unlisted *report.Relay, membership placement.Membership, evidence placement.Evidence) bool {
+	holders := membership.Relays.Holders(evidence.Shape)
+	for _, p := range partition.All(evidence.Shape.Partitions) {
+		well := slices.DeleteFunc(holders[p].Names(), func(name string) bool {
+			return isSick(m.status, name) || !slices.Contains(evidence.Reports[name].Ready, p)
+		})
+		if len(well) < 2 && slices.Contains(unlisted.Partitions, uint32(p)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *merger) describeChange(membership placement.Membership, evidence placement.Evidence) string {

@@ -44,6 +44,7 @@ func (r *Relay) Run(ctx context.Context) {
 	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
+		said.Region = r.node.Self.Site
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
 		if recorded := r.node.Replica.Catalog(); recorded != nil {
 			said.CatalogRevision = recorded.Revision

@@ -1180,9 +1180,11 @@ type Relay struct {
 	// Whether the relay's own copy is restored and fresh.
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
 	// The revision of its catalog. A change of relays rests on this; see package placement.
-	CatalogRevision uint64      `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	Audits          *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
-	Hosts           *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	// Its region, which the origin cannot look up once the relay has been removed.
+	Region string      `protobuf:"bytes,77,opt,name=region,proto3" json:"region,omitempty"`
+	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// The hosts and relays that it has lately turned away for having another cluster id.
 	Foreign *Trouble `protobuf:"bytes,40,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// Added by the origin node: how many tenths of a second ago the report arrived.
@@ -1270,6 +1272,13 @@ func (x *Relay) GetCatalogRevision() uint64 {
 		return x.CatalogRevision
 	}
 	return 0
+}
+
+func (x *Relay) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 func (x *Relay) GetAudits() *Audits {
@@ -1692,7 +1701,7 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xb3\x03\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xcb\x03\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1702,7 +1711,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
 	"\x05ready\x18K \x03(\bR\x05ready\x12)\n" +
-	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x121\n" +
+	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
+	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x124\n" +
 	"\aforeign\x18( \x01(\v2\x1a.freshet.report.v1.TroubleR\aforeign\x12\x1b\n" +
