@@ -205,6 +205,14 @@ func (p *Peer) Unlisted() bool {
 	return p.Remote.Role == Relay && recorded && !membership.Relays.Has(p.Remote.Name) && !membership.Other.Has(p.Remote.Name)
 }
 
+// AtRecordedAddress reports whether a node is a relay, and says that it is where the catalog has it.
+func (n *Node) AtRecordedAddress(remote Identity) bool {
+	membership, _ := n.Catalog().Membership(remote.Site)
+	return remote.Role == Relay && slices.ContainsFunc(membership.Everyone(), func(relay placement.Relay) bool {
+		return relay.Name == remote.Name && relay.Address == remote.Address
+	})
+}
+
 // endUnlisted ends the copy's sessions with such relays.
 func (c *Copy) endUnlisted() {
 	for _, out := range slices.Clone(c.Outbound) {

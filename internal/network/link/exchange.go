@@ -80,6 +80,8 @@ type Exchange struct {
 	changed   chan struct{} // remotes has changed
 	probing   atomic.Bool
 	probed    atomic.Pointer[[]string]
+	// atRecordedAddress is replica.Node.AtRecordedAddress.
+	atRecordedAddress func(replica.Identity) bool
 
 	mu        sync.Mutex
 	remotes   []Remote
@@ -101,6 +103,8 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		unproven:  newUnproven(),
 		changed:   make(chan struct{}, 1),
 		sessions:  map[peerKey]*session{},
+
+		atRecordedAddress: node.AtRecordedAddress,
 	}
 }
 

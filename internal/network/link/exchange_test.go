@@ -48,6 +48,7 @@ func (t *talker) drive(x *Exchange) {
 		t.wakes.Store(p, wake)
 		return p
 	}
+	x.atRecordedAddress = func(replica.Identity) bool { return false }
 	x.tickEvery = func() time.Duration { return 20 * time.Millisecond }
 	x.tick = func(time.Duration) {
 		t.wakes.Range(func(_, wake any) bool { wake.(func())(); return true })

@@ -47,6 +47,7 @@ func keyOf(remote replica.Identity) peerKey {
 
 // session moves frames between a socket and a peer.
 type session struct {
+	remote replica.Identity
 	socket *socket
 	peer   peer
 	wake   chan struct{}
@@ -57,7 +58,7 @@ type session struct {
 
 // serve runs a connection whose hellos have been exchanged, until it fails.
 func (x *Exchange) serve(socket *socket, remote replica.Identity) {
-	s := &session{socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
+	s := &session{remote: remote, socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	if socket.permit != nil {
 		s.prober.wanted = probeSwitch{x, remote.Name}
 	}
@@ -86,12 +87,17 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 }
 
 // register makes s the peer's session. It ends any earlier one, which the peer has given up on.
+// But a relay that has been moved is not displaced by its old process, should that still run.
 func (x *Exchange) register(at peerKey, s *session) (unregister func(), err error) {
 	x.mu.Lock()
 	earlier := x.sessions[at]
 	if earlier == nil && at.role == replica.Host && len(x.sessions) >= MaxHosts {
 		x.mu.Unlock()
 		return nil, errTooManyHosts
+	}
+	if earlier != nil && x.atRecordedAddress(earlier.remote) && !x.atRecordedAddress(s.remote) {
+		x.mu.Unlock()
+		return nil, fmt.Errorf("a relay of that name is connected from its recorded address, %s; stop the one at %q", earlier.remote.Address, s.remote.Address)
 	}
 	x.sessions[at] = s
 	x.mu.Unlock()
