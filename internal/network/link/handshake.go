@@ -194,9 +194,6 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 		return // with no budget, not even a refusal may be sent
 	}
 	caller, err = x.greet(s, caller)
-	if err == nil && x.hello.Node.Role == replica.Host {
-		err = errors.New("a host calls its relays, and takes no feed that it has not asked for; check the addresses")
-	}
 	if err == nil {
 		unproven.Release()
 		deadline.Stop()
