@@ -36,15 +36,8 @@ func TestRelaysMakeRoomForOneThatTheirFileDoesNotList(t *testing.T) {
 			return nil
 		})
 	}
-	c.await(func() error {
-		_, err := c.fetch(added, "/metrics")
-		return err
-	})
+	c.awaitReadyz(added)
 	awaitShares(append(c.Relays["europe"], added))
-	c.awaitStatus("added: is running, but is not one of its region's relays")
-	if _, err := c.fetch(added, "/readyz"); err == nil {
-		t.Error("a relay that the origin does not list has been fed")
-	}
 	added.Kill()
 	awaitShares(c.Relays["europe"])
 }

@@ -198,11 +198,10 @@ func (p *Peer) sharesCatalog() bool {
 	return !known.Forks(p.catalog.Load())
 }
 
-// Unlisted reports whether the peer is a relay that the catalog leaves out: one that has been removed, or is not
-// added yet. Its certificate is still good, so each node must see to it that it is neither fed nor believed.
-func (p *Peer) Unlisted() bool {
-	membership, recorded := p.node.Catalog().Membership(p.Remote.Site)
-	return p.Remote.Role == Relay && recorded && !membership.Relays.Has(p.Remote.Name) && !membership.Other.Has(p.Remote.Name)
+// Removed reports whether the peer is a relay whose removal has settled. Its certificate
+// is still good, so each node must see to it that it is neither fed nor believed.
+func (p *Peer) Removed() bool {
+	return p.Remote.Role == Relay && p.node.Catalog().IsRemoved(p.Remote.Site, p.Remote.Name)
 }
 
 // AtRecordedAddress reports whether a node is a relay, and says that it is where the catalog has it.
@@ -213,15 +212,15 @@ func (n *Node) AtRecordedAddress(remote Identity) bool {
 	})
 }
 
-// endUnlisted ends the copy's sessions with such relays.
-func (c *Copy) endUnlisted() {
+// endRemoved ends the copy's sessions with relays that have been removed.
+func (c *Copy) endRemoved() {
 	for _, out := range slices.Clone(c.Outbound) {
-		if out.Peer.Unlisted() {
+		if out.Peer.Removed() {
 			out.end()
 		}
 	}
 	for _, in := range slices.Clone(c.Inbound) {
-		if in.Peer.Unlisted() {
+		if in.Peer.Removed() {
 			in.Unsubscribe()
 		}
 	}

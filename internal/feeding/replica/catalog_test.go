@@ -15,16 +15,16 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-func eastHas(revision uint64, relays ...string) *catalog.Catalog {
+func eastHas(relays ...string) *catalog.Catalog {
 	var list placement.List
 	for _, name := range relays {
 		list = append(list, placement.Relay{Name: name, Shard: partition.Shard{Count: 1}})
 	}
-	return &catalog.Catalog{Revision: revision, Settings: catalog.Settings{Relays: map[string]placement.List{"east": list}}}
+	return &catalog.Catalog{Settings: catalog.Settings{Relays: map[string]placement.List{"east": list}}}
 }
 
 func withBound(c *catalog.Catalog, bound time.Duration, lost ...*catalog.Catalog) *catalog.Catalog {
-	file := eastHas(0, "relay", "sibling")
+	file := eastHas("relay", "sibling")
 	file.Bound = bound
 	return c.Amend(catalog.Poll{Nodes: 1, Files: []*catalog.Catalog{file}, Lost: lost})
 }
@@ -45,12 +45,16 @@ func TestARemovedRelayIsNotFed(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		sender.Learn(eastHas(1, "relay", "sibling", "removed"))
+		record := func(file *catalog.Catalog) {
+			sender.Learn(sender.Catalog().Amend(catalog.Poll{Nodes: 1, Files: []*catalog.Catalog{file}}))
+		}
+		record(eastHas("relay", "sibling"))
+		record(eastHas("relay", "sibling", "removed"))
 		subscribe()
 		if !feeds(sender.Copy(0), peer) {
 			t.Fatalf("%s does not feed a listed relay", name)
 		}
-		sender.Learn(eastHas(2, "relay", "sibling"))
+		record(eastHas("relay", "sibling"))
 		sender.Tick(0)
 		if feeds(sender.Copy(0), peer) {
 			t.Errorf("%s goes on feeding a relay that has been removed", name)

@@ -118,7 +118,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	}
 	c.Partition.Rows.ContinueSearch()
 	c.RepairIfDamaged(now)
-	c.endUnlisted()
+	c.endRemoved()
 	c.Policy.Tick(now, peers, next)
 	c.tickHealth()
 	c.endNeedless()

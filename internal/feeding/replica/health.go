@@ -101,7 +101,7 @@ func (p *Peer) replaceable() bool {
 var noReport = &health.Report{}
 
 func (p *Peer) healthReport() *health.Report {
-	if report := p.health.Load(); report != nil && !p.Unlisted() {
+	if report := p.health.Load(); report != nil && !p.Removed() {
 		return report
 	}
 	return noReport
@@ -112,7 +112,7 @@ type connections struct{ remoteRelays, localRelays, hosts []health.Peer }
 
 func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connections) {
 	for _, p := range peers {
-		if p.Unlisted() {
+		if p.Removed() {
 			continue
 		}
 		gauges := p.Gauges(now)

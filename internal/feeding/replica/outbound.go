@@ -75,7 +75,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	}
 	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
-	if s.Peer.Unlisted() || !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
+	if s.Peer.Removed() || !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}

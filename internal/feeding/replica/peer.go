@@ -128,9 +128,9 @@ func (p *Peer) Closed() bool { return p.closed.Load() }
 // Local reports whether the peer is in this node's site.
 func (p *Peer) Local() bool { return p.Remote.Site == p.node.options.Self.Site }
 
-// Offered returns the peer's last offer, which is empty until it has made one, and while it is unlisted.
+// Offered returns the peer's last offer, which is empty until it has made one, and once it has been removed.
 func (p *Peer) Offered() *Offer {
-	if p.Unlisted() {
+	if p.Removed() {
 		return &Offer{}
 	}
 	return p.offer.Load()

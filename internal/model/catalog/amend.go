@@ -62,6 +62,7 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 			return c
 		}
 	}
+	amended.noteRemoved(parents)
 	amended.stamp(next, parents)
 	return amended
 }

@@ -47,6 +47,8 @@ type Settings struct {
 	Relays map[string]placement.List
 	// Changes has the rest of each region's placement.Membership, if its relays have ever changed.
 	Changes map[string]placement.Change `json:",omitempty"`
+	// Removed names, by region, the relays that have left, oldest first. It follows from the changes of the lists.
+	Removed map[string][]string `json:",omitempty"`
 	// LongestBound is the longest of the bounds that were in force before this one. A
 	// node that is cut off may still go by it. Where there was no limit, it is [Forever].
 	LongestBound time.Duration `json:",omitzero"`

@@ -95,6 +95,9 @@ func TestARestoredOriginKeepsTheRelaysThatTheRegionHas(t *testing.T) {
 			restored.expectRelays(t, placement.Joining, "a", "b")
 			restored.find(false, announced, lost.Catalog, lost.Catalog) // from several nodes
 			restored.expectRelays(t, placement.Settled, "c", "d")
+			if !restored.IsRemoved("east", "a") || restored.IsRemoved("east", "c") {
+				t.Errorf("the removed relays are %v", restored.Removed)
+			}
 			if !restored.Includes(lost.Catalog) || !slices.Equal(restored.Changes["east"].Floors, lost.Changes["east"].Floors) {
 				t.Errorf("the origin has %+v, and the region %+v", restored.Catalog, lost.Catalog)
 			}

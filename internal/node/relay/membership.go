@@ -36,7 +36,7 @@ func (r *relay) partitionsToHold(cluster *config.Config, membership placement.Me
 // linked regions that hold any of its partitions. With 24 shards that is 2 in each region, and not 48.
 //
 // Of two listed relays, the one with the lower name dials. Nobody dials a relay that is
-// not listed, so that one dials its own region's, which tell it of the catalog and leave it room in their budgets.
+// not listed, so that one dials its own region's, which feed it unless it has been removed.
 func (r *relay) peers(cluster *config.Config, recorded *catalog.Catalog, partitions []partition.ID) []link.Remote {
 	var peers []link.Remote
 	for _, node := range cluster.Origin.Nodes {
