@@ -95,7 +95,7 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 		x.mu.Unlock()
 		return nil, errTooManyHosts
 	}
-	if earlier != nil && x.atRecordedAddress(earlier.remote) && !x.atRecordedAddress(s.remote) {
+	if earlier != nil && s.remote.Address != "" && x.atRecordedAddress(earlier.remote) && !x.atRecordedAddress(s.remote) {
 		x.mu.Unlock()
 		return nil, fmt.Errorf("a relay of that name is connected from its recorded address, %s; stop the one at %q", earlier.remote.Address, s.remote.Address)
 	}
