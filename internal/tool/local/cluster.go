@@ -138,7 +138,7 @@ func (c *Cluster) writeConfig() error {
 	}); err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.ConfigPath, []byte(text.String()), 0o600); err != nil {
+	if err := replaceFile(c.ConfigPath, []byte(text.String())); err != nil {
 		return err
 	}
 	return c.SpreadConfig()
@@ -229,4 +229,12 @@ func Addresses(processes []*Process) []string {
 		addresses[i] = process.Address
 	}
 	return addresses
+}
+
+// replaceFile writes a file so that a node which is starting never reads half of it.
+func replaceFile(path string, text []byte) error {
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }

@@ -169,7 +169,7 @@ func (c *Cluster) SpreadConfig() error {
 			wired = bytes.ReplaceAll(wired, []byte(w.origin.Address), []byte(w.listener.Addr().String()))
 		}
 		if old, _ := os.ReadFile(path); !bytes.Equal(old, wired) {
-			err = errors.Join(err, os.WriteFile(path, wired, 0o600))
+			err = errors.Join(err, replaceFile(path, wired))
 		}
 	}
 	return err
