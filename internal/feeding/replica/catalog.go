@@ -53,8 +53,13 @@ func (n *Node) Bound() time.Duration {
 
 // Learn adds to what an origin node knows. The news must have been committed to the origin's log.
 func (n *Node) Learn(news *catalog.Catalog) {
-	if !n.Catalog().Includes(news) {
-		n.learn(n.sign(news))
+	n.catalog.learning.Lock()
+	defer n.catalog.learning.Unlock()
+	switch known := n.Catalog(); {
+	case known.Forks(news):
+		n.keepLost(n.sign(news))
+	case !known.Includes(news):
+		n.learnLocked(n.sign(known.Merge(news)))
 	}
 }
 
@@ -62,6 +67,10 @@ func (n *Node) Learn(news *catalog.Catalog) {
 func (n *Node) learn(news *signedCatalog) {
 	n.catalog.learning.Lock()
 	defer n.catalog.learning.Unlock()
+	n.learnLocked(news)
+}
+
+func (n *Node) learnLocked(news *signedCatalog) {
 	known := n.Catalog()
 	merged := known.Merge(news.Catalog)
 	if merged == known {
@@ -71,9 +80,6 @@ func (n *Node) learn(news *signedCatalog) {
 		}
 		n.keepLost(news)
 		return
-	}
-	if merged != news.Catalog && (n.options.Self.Role == Origin || n.catalog.notary == nil) {
-		news = n.sign(merged) // from parts that an earlier release recorded
 	}
 	var holders *[]placement.Holders
 	if membership, recorded := merged.Membership(n.options.Self.Site); recorded {
