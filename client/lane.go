@@ -144,7 +144,7 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 	for ctx.Err() == nil {
 		// The part that was refused has the error. The rest go on a new stream.
-		if err := leaders.Do(ctx, l.group, l.stream); status.Code(err) == codes.PermissionDenied {
+		if err := leaders.DoPublish(ctx, l.group, l.stream); status.Code(err) == codes.PermissionDenied {
 			l.failAll(err) // they would be refused alike, and perhaps before there is a stream to put them on
 		}
 		l.mu.Lock()
@@ -202,9 +202,10 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	}
 	p := l.parts[l.sent]
 	request := &freshetv1.PublishToGroupRequest{
-		Group: uint32(l.group),
-		Rows:  p.rows,
-		Stamp: &freshetv1.Stamp{Writer: l.writer, Epoch: l.epoch, Sequence: p.sequence},
+		Group:  uint32(l.group),
+		Rows:   p.rows,
+		PassOn: true,
+		Stamp:  &freshetv1.Stamp{Writer: l.writer, Epoch: l.epoch, Sequence: p.sequence},
 	}
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.

@@ -375,7 +375,10 @@ type PublishToGroupRequest struct {
 	Stamp *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// For pipelining: publish only if this earlier sequence has been published,
 	// and otherwise fail with ABORTED.
-	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// On a stream's first request: if the node does not lead the group but reaches
+	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
+	PassOn        bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +439,13 @@ func (x *PublishToGroupRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *PublishToGroupRequest) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
+	}
+	return false
 }
 
 type PublishToGroupResponse struct {
@@ -503,7 +513,10 @@ func (x *PublishToGroupResponse) GetUnchangedVersions() []uint64 {
 }
 
 type WatchLeadersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number, the same on all of one client's watches. With it a node
+	// that is watched under two addresses counts the client once.
+	Client        uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +551,13 @@ func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *WatchLeadersRequest) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
 type WatchLeadersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each group that the node leads, its Raft term.
@@ -546,7 +566,12 @@ type WatchLeadersResponse struct {
 	Origins []string `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
 	// Each table's grid, by name, if the node leads group 0. Round to those of the
 	// highest term, and keep the last ones while no node leads that group.
-	Grids         map[string]*Grid `protobuf:"bytes,3,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Grids map[string]*Grid `protobuf:"bytes,3,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each group whose leader the node reaches, that leader's term. A client that has for
+	// some seconds heard of a higher term here than from any leader can publish with pass_on.
+	Reached map[uint32]uint64 `protobuf:"bytes,30,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The grids that the node has from the leader of group 0, for such a client.
+	ReachedGrids  map[string]*Grid `protobuf:"bytes,31,rep,name=reached_grids,json=reachedGrids,proto3" json:"reached_grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +623,20 @@ func (x *WatchLeadersResponse) GetOrigins() []string {
 func (x *WatchLeadersResponse) GetGrids() map[string]*Grid {
 	if x != nil {
 		return x.Grids
+	}
+	return nil
+}
+
+func (x *WatchLeadersResponse) GetReached() map[uint32]uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *WatchLeadersResponse) GetReachedGrids() map[string]*Grid {
+	if x != nil {
+		return x.ReachedGrids
 	}
 	return nil
 }
@@ -745,27 +784,37 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"-\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x06R\bversions\"\x92\x01\n" +
+	"\bversions\x18\x01 \x03(\x06R\bversions\"\xab\x01\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\"\x7f\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x17\n" +
+	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\x7f\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
-	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\"\x15\n" +
-	"\x13WatchLeadersRequest\"\xbc\x02\n" +
+	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\"-\n" +
+	"\x13WatchLeadersRequest\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\"\xed\x04\n" +
 	"\x14WatchLeadersResponse\x12A\n" +
 	"\x05terms\x18\x01 \x03(\v2+.freshet.v1.WatchLeadersResponse.TermsEntryR\x05terms\x12\x18\n" +
 	"\aorigins\x18\x02 \x03(\tR\aorigins\x12A\n" +
-	"\x05grids\x18\x03 \x03(\v2+.freshet.v1.WatchLeadersResponse.GridsEntryR\x05grids\x1a8\n" +
+	"\x05grids\x18\x03 \x03(\v2+.freshet.v1.WatchLeadersResponse.GridsEntryR\x05grids\x12G\n" +
+	"\areached\x18\x1e \x03(\v2-.freshet.v1.WatchLeadersResponse.ReachedEntryR\areached\x12W\n" +
+	"\rreached_grids\x18\x1f \x03(\v22.freshet.v1.WatchLeadersResponse.ReachedGridsEntryR\freachedGrids\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
 	"\n" +
 	"GridsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.freshet.v1.GridR\x05value:\x028\x01\x1a:\n" +
+	"\fReachedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aQ\n" +
+	"\x11ReachedGridsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.freshet.v1.GridR\x05value:\x028\x01\"T\n" +
 	"\vReadRequest\x12\x14\n" +
@@ -796,7 +845,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -812,7 +861,9 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*ReadResponse)(nil),           // 11: freshet.v1.ReadResponse
 	nil,                            // 12: freshet.v1.WatchLeadersResponse.TermsEntry
 	nil,                            // 13: freshet.v1.WatchLeadersResponse.GridsEntry
-	(*Grid)(nil),                   // 14: freshet.v1.Grid
+	nil,                            // 14: freshet.v1.WatchLeadersResponse.ReachedEntry
+	nil,                            // 15: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	(*Grid)(nil),                   // 16: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
 	3,  // 0: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
@@ -821,22 +872,25 @@ var file_freshet_v1_publish_proto_depIdxs = []int32{
 	2,  // 3: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
 	12, // 4: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
 	13, // 5: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	14, // 6: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 7: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 8: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 9: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	8,  // 10: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	10, // 11: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 12: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 13: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	7,  // 14: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	9,  // 15: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	11, // 16: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	15, // 7: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	16, // 8: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	16, // 9: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 10: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 11: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 12: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	8,  // 13: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	10, // 14: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 15: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 16: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	7,  // 17: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	9,  // 18: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	11, // 19: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -851,7 +905,7 @@ func file_freshet_v1_publish_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

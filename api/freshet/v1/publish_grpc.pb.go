@@ -46,7 +46,7 @@ type PublishServiceClient interface {
 	// PublishToGroup is the fast way, for clients that split rows by group
 	// themselves and talk to each group's leader. Answers come in the order of
 	// the requests, and the first error ends the stream. A node that does not
-	// lead the group fails with UNAVAILABLE.
+	// lead the group fails with UNAVAILABLE, unless it is asked to pass them on.
 	PublishToGroup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToGroupResponse], error)
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.
@@ -146,7 +146,7 @@ type PublishServiceServer interface {
 	// PublishToGroup is the fast way, for clients that split rows by group
 	// themselves and talk to each group's leader. Answers come in the order of
 	// the requests, and the first error ends the stream. A node that does not
-	// lead the group fails with UNAVAILABLE.
+	// lead the group fails with UNAVAILABLE, unless it is asked to pass them on.
 	PublishToGroup(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]) error
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.

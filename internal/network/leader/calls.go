@@ -23,7 +23,8 @@ import (
 func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (answer *freshetv1.PublishToGroupResponse, err error) {
 	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
 	var unknown error
-	err = f.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
+	request.PassOn = true
+	err = f.DoPublish(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
 		stream, err := freshetv1.NewPublishServiceClient(leader).PublishToGroup(ctx)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@
 //
 // A timeout cannot tell a paused leader from a busy one. So a Finder watches
 // every node, and gives up on a call the moment another node claims a higher term.
+// A publish whose leader is out of reach goes through a node that reaches it.
 package leader
 
 import (
@@ -9,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,6 +27,9 @@ const (
 	silence     = 4 * time.Second
 	redialPause = 100 * time.Millisecond
 	retryPause  = 25 * time.Millisecond
+	// detourAfter is how long a leader must be known of only through other nodes before publishes go
+	// through one. It is above silence, after which those nodes forget a leader that has died.
+	detourAfter = silence + 2*time.Second
 )
 
 var errNoLeader = errors.New("no origin node leads it: `freshet status` says why")
@@ -35,10 +40,13 @@ type Finder struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
+	client   uint64 // see freshetv1.WatchLeadersRequest
 
 	mu    sync.Mutex
 	nodes map[string]*claims // by address; nil while a node is out of reach
-	terms map[int]*term      // by group
+	terms map[route]*term
+	// hiddenSince says for each group since when other nodes have reached a later leader than the Finder has.
+	hiddenSince map[int]time.Time
 	// lost is why a watch last ended.
 	lost error
 	// grids are the last that came from the leader of group 0.
@@ -50,6 +58,15 @@ type claims struct {
 	connection *grpc.ClientConn
 	terms      map[uint32]uint64
 	grids      map[string]*freshetv1.Grid
+	// reached and reachedGrids are the same of the leaders that it reaches.
+	reached      map[uint32]uint64
+	reachedGrids map[string]*freshetv1.Grid
+}
+
+// route is the way to a group's leader, for calls that another node can pass on, or for those that it cannot.
+type route struct {
+	group     int
+	mayDetour bool
 }
 
 // term is a time during which a group has one leader, or none.
@@ -61,7 +78,7 @@ type term struct {
 
 // NewFinder starts to watch the given origin nodes, and any that they name.
 func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
-	f := &Finder{dial: dial, nodes: map[string]*claims{}, terms: map[int]*term{}}
+	f := &Finder{dial: dial, client: rand.Uint64(), nodes: map[string]*claims{}, terms: map[route]*term{}, hiddenSince: map[int]time.Time{}}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -78,8 +95,18 @@ func (f *Finder) Close() {
 // Do makes a call to a group's leader, again and again, until it succeeds,
 // fails for good, or ctx ends. The call must be safe to repeat.
 func (f *Finder) Do(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
+	return f.do(ctx, route{group: group}, call)
+}
+
+// DoPublish is Do for a stream of PublishToGroup, whose requests must set PassOn: it may be sent to a node that does not lead.
+func (f *Finder) DoPublish(ctx context.Context, group int, call func(context.Context, *grpc.ClientConn) error) error {
+	return f.do(ctx, route{group: group, mayDetour: true}, call)
+}
+
+func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *grpc.ClientConn) error) error {
+	group := to.group
 	for {
-		term := f.current(group)
+		term := f.current(to)
 		var err error
 		var pause <-chan time.Time
 		if term.connection == nil {
@@ -141,25 +168,70 @@ func (f *Finder) whyNoLeader() error {
 	return cmp.Or(f.lost, errNoLeader)
 }
 
-func (f *Finder) current(group int) *term {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.terms[group] == nil {
-		r := &term{connection: f.highestClaim(group)}
-		r.ctx, r.end = context.WithCancel(f.ctx)
-		f.terms[group] = r
-	}
-	return f.terms[group]
+// Leader returns the connection to a group's leader, or nil, and a context that ends when that is no longer so.
+func (f *Finder) Leader(group int) (*grpc.ClientConn, context.Context) {
+	term := f.current(route{group: group})
+	return term.connection, term.ctx
 }
 
-func (f *Finder) highestClaim(group int) (connection *grpc.ClientConn) {
-	var highest uint64
+// Reached returns the term of each group's leader that the Finder has a connection to, and the grids.
+func (f *Finder) Reached() (terms map[uint32]uint64, grids map[string]*freshetv1.Grid) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	terms = map[uint32]uint64{}
 	for _, node := range f.nodes {
-		if node != nil && node.terms[uint32(group)] > highest {
-			connection, highest = node.connection, node.terms[uint32(group)]
+		if node != nil {
+			for group, term := range node.terms {
+				terms[group] = max(terms[group], term)
+			}
 		}
 	}
-	return connection
+	return terms, f.grids
+}
+
+func (f *Finder) current(to route) *term {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.terms[to] == nil {
+		r := &term{connection: f.choose(to)}
+		r.ctx, r.end = context.WithCancel(f.ctx)
+		f.terms[to] = r
+	}
+	return f.terms[to]
+}
+
+// choose returns the node with the highest claim to lead, unless that has long been lower than a term that another node reaches.
+func (f *Finder) choose(to route) *grpc.ClientConn {
+	leader, led := f.highest(func(node *claims) uint64 { return node.terms[uint32(to.group)] })
+	if !to.mayDetour {
+		return leader
+	}
+	between, reached := f.highest(func(node *claims) uint64 { return node.reached[uint32(to.group)] })
+	if reached <= led {
+		delete(f.hiddenSince, to.group)
+		return leader
+	}
+	if f.hiddenSince[to.group].IsZero() {
+		f.hiddenSince[to.group] = time.Now()
+	}
+	if time.Since(f.hiddenSince[to.group]) < detourAfter {
+		return leader
+	}
+	return between
+}
+
+// highest returns the node that gives the highest term. Of several it takes the same one each time.
+func (f *Finder) highest(termOf func(*claims) uint64) (connection *grpc.ClientConn, term uint64) {
+	var first string
+	for address, node := range f.nodes {
+		if node == nil {
+			continue
+		}
+		if given := termOf(node); given > term || given == term && address < first {
+			connection, term, first = node.connection, given, address
+		}
+	}
+	return connection, term
 }
 
 func (f *Finder) watchAll(addresses []string) {
@@ -195,13 +267,13 @@ func (f *Finder) watch(address string) {
 	defer silent.Stop()
 
 	client := freshetv1.NewPublishServiceClient(connection)
-	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})
+	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client})
 	for err == nil {
 		var news *freshetv1.WatchLeadersResponse
 		news, err = stream.Recv()
 		if err == nil {
 			silent.Reset(silence)
-			f.record(address, &claims{connection, news.Terms, news.Grids}, news.Origins)
+			f.record(address, &claims{connection, news.Terms, news.Grids, news.Reached, news.ReachedGrids}, news.Origins)
 		}
 	}
 	f.mu.Lock()
@@ -214,13 +286,16 @@ func (f *Finder) record(address string, node *claims, origins []string) {
 	defer f.mu.Unlock()
 	f.nodes[address] = node
 	f.watchAll(origins)
-	if node != nil && node.connection == f.highestClaim(0) {
+	if node != nil && node.connection == f.choose(route{group: 0, mayDetour: true}) {
 		f.grids = node.grids
+		if node.reached[0] > node.terms[0] {
+			f.grids = node.reachedGrids
+		}
 	}
-	for group, term := range f.terms {
-		if f.highestClaim(group) != term.connection {
+	for to, term := range f.terms {
+		if f.choose(to) != term.connection {
 			term.end()
-			delete(f.terms, group)
+			delete(f.terms, to)
 		}
 	}
 }

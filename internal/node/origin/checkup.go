@@ -1,10 +1,13 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +32,7 @@ type checkup struct {
 	cpuMeter   cpu.Meter
 	cpuUse     health.CPUUse
 	judge      *fitness.Judge
-	publishers atomic.Int32
+	publishers clientSet
 	// groupAges is set before the first tick.
 	groupAges func(now time.Duration) map[string][]time.Duration
 	// reports has the latest of every origin node, this one included, by name.
@@ -44,7 +47,7 @@ func newCheckup(o *origin) *checkup {
 
 func (c *checkup) tick(now time.Duration, node *group.Node) {
 	sample := node.Sample(now)
-	sample.Publishers = int(c.publishers.Load())
+	sample.Publishers = c.publishers.len()
 	c.recorder.Add(now, sample)
 	if !c.recorder.Due() {
 		return
@@ -86,15 +89,40 @@ func holdersIn(cluster *config.Config) (all []fitness.Holders) {
 }
 
 // countPublisher counts the caller of a stream among the publishers, from when it is steady until the stream ends.
-func (c *checkup) countPublisher(stream context.Context) {
+func (c *checkup) countPublisher(stream context.Context, client uint64) {
 	if role := port.Caller(stream).Role; role == trust.Monitor || role == trust.Origin {
 		return
 	}
 	steady := time.AfterFunc(fitness.SteadyPublisher, func() {
-		c.publishers.Add(1)
-		context.AfterFunc(stream, func() { c.publishers.Add(-1) })
+		client := cmp.Or(client, rand.Uint64()) // one that gives no number counts for each stream
+		c.publishers.add(client, 1)
+		context.AfterFunc(stream, func() { c.publishers.add(client, -1) })
 	})
 	context.AfterFunc(stream, func() { steady.Stop() })
+}
+
+// clientSet counts each client once, however many streams it has.
+type clientSet struct {
+	mu      sync.Mutex
+	streams map[uint64]int
+}
+
+func (s *clientSet) add(client uint64, streams int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.streams == nil {
+		s.streams = map[uint64]int{}
+	}
+	s.streams[client] += streams
+	if s.streams[client] == 0 {
+		delete(s.streams, client)
+	}
+}
+
+func (s *clientSet) len() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.streams)
 }
 
 // sicknesses lists the origin nodes that say that they are sick, or are on trial after that.

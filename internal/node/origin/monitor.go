@@ -43,7 +43,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 			continue
 		}
 		g := &report.Group{
-			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting,
+			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting, Follows: s.Follows,
 			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
 		}
 		if s.Leading {

@@ -36,9 +36,19 @@ type published struct {
 
 // PublishToGroup is part of the PublishService.
 func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupServer) error {
+	first, err := stream.Recv()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if leader, leading := o.leaderFor(first); leader != nil {
+		return passOn(stream, first, leader, leading)
+	}
 	ctx := stream.Context()
 	unanswered := make(chan chan published, streamDepth)
-	go o.takeRequests(stream, unanswered)
+	go o.takeRequests(stream, first, unanswered)
 	for next := range unanswered {
 		var result published
 		select {
@@ -62,14 +72,10 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 }
 
 // takeRequests proposes a stream's requests in order, and stops at the first that it cannot.
-func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServer, unanswered chan<- chan published) {
+func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServer, request *freshetv1.PublishToGroupRequest, unanswered chan<- chan published) {
 	defer close(unanswered)
 	ctx := stream.Context()
-	for {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return
-		}
+	for err := error(nil); !errors.Is(err, io.EOF); request, err = stream.Recv() {
 		result := make(chan published, 1)
 		select {
 		case unanswered <- result:
@@ -165,8 +171,8 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 }
 
 // WatchLeaders is part of the PublishService.
-func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
-	o.checkup.countPublisher(stream.Context())
+func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
+	o.checkup.countPublisher(stream.Context(), request.Client)
 	var told map[uint32]uint64
 	var toldGrids map[string]grid.Grid
 	var repeatAt time.Duration
@@ -182,7 +188,9 @@ func (o *origin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1
 		if now >= repeatAt || !maps.Equal(terms, told) || !maps.Equal(grids, toldGrids) {
 			told, toldGrids, repeatAt = terms, grids, now+time.Second
 			origins := config.Addresses(o.watcher.Current().Origin.Nodes)
-			if err := stream.Send(&freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}); err != nil {
+			news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
+			news.Reached, news.ReachedGrids = o.leaders.Reached()
+			if err := stream.Send(news); err != nil {
 				return err
 			}
 		}

@@ -106,6 +106,7 @@ func (m *merger) addOrigins() {
 func (m *merger) addGroup(number uint32) {
 	group := &freshetv1.GroupStatus{Group: number}
 	var waiting []string
+	var unreached string // a leader that has not reported, but that a member follows
 	for _, node := range m.cluster.Origin.Nodes {
 		for _, member := range m.origins[node.Name].GetGroups() {
 			if member.Group != number {
@@ -116,6 +117,9 @@ func (m *merger) addGroup(number uint32) {
 			if member.Leading {
 				group.Leader = node.Name
 			}
+			if m.origins[member.Follows] == nil {
+				unreached = cmp.Or(unreached, member.Follows)
+			}
 			if member.Waiting != "" {
 				waiting = append(waiting, node.Name+": "+member.Waiting)
 			} else {
@@ -123,6 +127,7 @@ func (m *merger) addGroup(number uint32) {
 			}
 		}
 	}
+	group.Leader = cmp.Or(group.Leader, unreached)
 	m.status.Groups = append(m.status.Groups, group)
 	m.warnOfGroup(group, waiting)
 }

@@ -14,6 +14,8 @@ type Status struct {
 	Voting              bool
 	Leading             bool
 	Term, Applied, Last uint64
+	// Follows names the node that the member takes to be its leader, if any.
+	Follows string
 	// Members lists the seats, such as "origin-1" or "origin-2 (learner)".
 	Members []string
 	Voters  int
@@ -41,6 +43,9 @@ func (n *Node) Status(now time.Duration) []Status {
 			self, _ := m.roster.find(m.id)
 			s.Voting, s.Leading = m.admitted && self.Voter, m.leadership != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
+			if m.leader != 0 && !s.Leading {
+				s.Follows, _ = m.nodeOf(m.leader)
+			}
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)

@@ -817,6 +817,8 @@ type Group struct {
 	Disputed bool `protobuf:"varint,7,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Either of those in words, for as long as an operator should be told.
 	Divergence string `protobuf:"bytes,8,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// The node that this member follows, if any.
+	Follows string `protobuf:"bytes,30,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The relays that this leader does not feed, because they hold publishes that it has lost.
 	RelaysAhead   []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -905,6 +907,13 @@ func (x *Group) GetDisputed() bool {
 func (x *Group) GetDivergence() string {
 	if x != nil {
 		return x.Divergence
+	}
+	return ""
+}
+
+func (x *Group) GetFollows() string {
+	if x != nil {
+		return x.Follows
 	}
 	return ""
 }
@@ -1668,7 +1677,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x84\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x9e\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1679,7 +1688,8 @@ const file_report_proto_rawDesc = "" +
 	"\bdisputed\x18\a \x01(\bR\bdisputed\x12\x1e\n" +
 	"\n" +
 	"divergence\x18\b \x01(\tR\n" +
-	"divergence\x12!\n" +
+	"divergence\x12\x18\n" +
+	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\"\xbe\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +

@@ -60,16 +60,18 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after")
+    __slots__ = ("group", "rows", "stamp", "after", "pass_on")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    PASS_ON_FIELD_NUMBER: _ClassVar[int]
     group: int
     rows: Rows
     stamp: Stamp
     after: int
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
+    pass_on: bool
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., pass_on: bool = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
     __slots__ = ("version", "unchanged", "unchanged_versions")
@@ -82,11 +84,13 @@ class PublishToGroupResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class WatchLeadersRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("client",)
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    client: int
+    def __init__(self, client: _Optional[int] = ...) -> None: ...
 
 class WatchLeadersResponse(_message.Message):
-    __slots__ = ("terms", "origins", "grids")
+    __slots__ = ("terms", "origins", "grids", "reached", "reached_grids")
     class TermsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -101,13 +105,31 @@ class WatchLeadersResponse(_message.Message):
         key: str
         value: _directory_pb2.Grid
         def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[_directory_pb2.Grid, _Mapping]] = ...) -> None: ...
+    class ReachedEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class ReachedGridsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: _directory_pb2.Grid
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[_directory_pb2.Grid, _Mapping]] = ...) -> None: ...
     TERMS_FIELD_NUMBER: _ClassVar[int]
     ORIGINS_FIELD_NUMBER: _ClassVar[int]
     GRIDS_FIELD_NUMBER: _ClassVar[int]
+    REACHED_FIELD_NUMBER: _ClassVar[int]
+    REACHED_GRIDS_FIELD_NUMBER: _ClassVar[int]
     terms: _containers.ScalarMap[int, int]
     origins: _containers.RepeatedScalarFieldContainer[str]
     grids: _containers.MessageMap[str, _directory_pb2.Grid]
-    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
+    reached: _containers.ScalarMap[int, int]
+    reached_grids: _containers.MessageMap[str, _directory_pb2.Grid]
+    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ..., reached: _Optional[_Mapping[int, int]] = ..., reached_grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("table", "ids", "local_only")
