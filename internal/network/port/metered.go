@@ -101,7 +101,7 @@ func (m *metered) frameCame(f frame) {
 		m.broken = m.broken || m.stranger && m.opened > strangerCalls
 		m.latest = m.open(f.stream)
 	case f.kind == resetFrame && account != nil && account.resetBefore == 0:
-		account.resetBefore = m.latest.id + 1
+		account.resetBefore, account.call = m.latest.id+1, nil
 		account.set(&account.status, max(account.status.bytes, statusCost))
 		m.reset = append(m.reset, account)
 	case f.kind == settingsFrame && f.length > maxSettings:
@@ -205,6 +205,9 @@ func (m *metered) Close() error {
 
 func (m *metered) writeOff() {
 	m.mu.Lock()
+	for _, account := range m.streams {
+		account.close()
+	}
 	for u := range uses {
 		m.charge(u, -m.held[u].Load())
 	}

@@ -19,7 +19,8 @@ const (
 type streamAccount struct {
 	of *metered
 	id uint32
-	// call is nil unless the call was let in.
+	// call is nil unless the call was let in, and gRPC still has it. It must be let go with
+	// that: its context holds a lookup's buffer, which may come back only as garbage.
 	call *call
 	// resetBefore, unless zero, says that the client has reset the stream, before it opened any from this id on.
 	resetBefore uint32
@@ -60,7 +61,7 @@ func (a *streamAccount) close() {
 	for _, h := range []*holding{&a.request, &a.running, &a.answer, &a.status} {
 		a.set(h, 0)
 	}
-	a.gone = true
+	a.gone, a.call = true, nil
 	delete(a.of.streams, a.id)
 }
 
@@ -78,7 +79,9 @@ func (a *streamAccount) holds(u use) int64 {
 // cancel ends the call. gRPC keeps what it has buffered until it has written the call's status, so that now counts as unread.
 func (a *streamAccount) cancel(excess admission.Excess) {
 	a.cancelled = true
-	a.call.evict(excess)
+	if a.call != nil {
+		a.call.evict(excess)
+	}
 	buffered := a.request.bytes
 	a.set(&a.request, 0)
 	a.set(&a.running, 0)
