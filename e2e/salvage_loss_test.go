@@ -298,3 +298,45 @@ func TestImportingASalvageAfterAnOverrideUndoesNothingNewer(t *testing.T) {
 		}
 	}
 }
+
+// The origin cannot tell that the second salvage is newer than the first, so it asks.
+func TestAnImportFailsUntilTheOperatorHasChosenForDoubtfulRows(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
+	var salvages []string
+	for weight := range 2 {
+		c.publishUsers(trainer, float32(weight), ids, nil)
+		c.awaitEqual(trainer)
+		c.stopAll(host)
+		salvages = append(salvages, t.TempDir())
+		if output, err := c.salvageLossCommand(salvages[weight], []string{host.Data}, "--partial").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		c.startAll(host)
+	}
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	for _, step := range []struct {
+		arguments []string
+		fails     bool
+		weight    float32
+	}{
+		{arguments: []string{salvages[0]}},
+		{arguments: []string{salvages[1]}, fails: true},
+		{arguments: []string{salvages[1], "--doubtful", "keep"}},
+		{arguments: []string{salvages[1], "--doubtful", "take", "--dry-run"}},
+		{arguments: []string{salvages[1], "--doubtful", "take"}, weight: 1},
+	} {
+		output, err := c.command(append([]string{"import"}, step.arguments...)...)
+		if (err != nil) != step.fails || step.fails && !strings.Contains(output, "100 rows were left") {
+			t.Fatalf("import %v: %v: %s", step.arguments, err, output)
+		}
+		rows, err := c.origin().Read(c.ctx, "users", ids)
+		c.must(err)
+		for i, published := range rows {
+			if !bytes.Equal(published.Value, client.Encode(nil, client.FP32, []float32{1, 2, float32(ids[i]), step.weight})) {
+				t.Fatalf("after import %v, user %d is %v", step.arguments, ids[i], client.Decode(nil, client.FP32, published.Value))
+			}
+		}
+	}
+}

@@ -14,7 +14,8 @@ were at the last override. The entry that publishes rescued rows fails if any ro
 Where the origin cannot prove which state is newer, it keeps its own, and the import fails and names `--doubtful take` and `--doubtful keep`.
 
 **Tests.** `TestKeepingARegionsRowsDeletesNoneThatTheBackupHas`, `TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas`, `TestImportingAPartialSalvageKeepsThePartitionsThatItLacks`,
-`TestImportingASalvageAfterAnOverrideUndoesNothingNewer`, `TestASalvagedRowIsJudgedFromTheFork`, `TestARescueThatATrainerOvertakesWritesNothing`.
+`TestImportingASalvageAfterAnOverrideUndoesNothingNewer`, `TestAnImportFailsUntilTheOperatorHasChosenForDoubtfulRows`,
+`TestASalvagedRowIsJudgedFromTheFork`, `TestARescueThatATrainerOvertakesWritesNothing`.
 
 **Cost.** A new call, a new flag on a log entry, and a new field in the origin's checkpoints. A member of an earlier release applies the entry without its condition, so finish an upgrade first.
 Earlier releases refuse the new manifest. A salvage that an earlier release wrote cannot be told from an export: make it again. During an import, a group's publishes wait
