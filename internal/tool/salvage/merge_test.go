@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -60,5 +61,32 @@ func TestMergedCopiesHaveTheNewestStateThatAnyKnows(t *testing.T) {
 			t.Fatalf("seed %d: got %x, want %x", seed, got, want)
 		}
 		merged.Close()
+	}
+}
+
+// The origin lost all after version 100, and was overridden at 200.
+func TestOnlyCopiesOfOneHistoryAreMerged(t *testing.T) {
+	first := history.History{}.Begin(history.Term{ID: 1})
+	second := first.Begin(history.Term{ID: 2, After: 100})
+	second.Restamped = 200
+	at := func(h history.History, frontier, ceiling row.Version) held {
+		rows := rowset.New()
+		rows.History = h
+		rows.Advance(frontier)
+		rows.RaiseCeiling(ceiling)
+		return describe(nil, rows)
+	}
+	for name, c := range map[string]struct {
+		other held
+		want  bool
+	}{
+		"behind":                       {at(first, 80, 90), true},
+		"on its first load":            {at(second, 0, 210), true},
+		"of the lost history":          {at(first, 80, 150), false},
+		"half way through an override": {at(second, 150, 210), false},
+	} {
+		if got := at(second, 220, 230).comparable(c.other); got != c.want {
+			t.Errorf("a copy that is %s: got %v", name, got)
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
@@ -50,6 +51,24 @@ type held struct {
 	// frontier is a version up to which the copy has every change. It is zero during a first load.
 	frontier row.Version
 	position history.Position
+	// mixed says that the copy was stopped while it followed an override. It has taken on the new history,
+	// and may still hold rows of the lost one. So its position is left empty, and the origin assumes nothing of its rows.
+	mixed bool
+}
+
+func describe(folder disk.FS, rows *rowset.Set) held {
+	position := rows.History.At(rows.Ceiling())
+	if 0 < rows.Frontier && rows.Frontier < position.Restamped {
+		return held{folder: folder, frontier: rows.Frontier, mixed: true}
+	}
+	return held{folder: folder, frontier: rows.Frontier, position: position}
+}
+
+// comparable reports whether the higher of two copies' versions of a row is the newer. It is unless they may have followed different logs.
+func (h held) comparable(other held) bool {
+	shared := min(h.position.Highest, other.position.Highest)
+	ours, theirs := h.position.TermOf(shared), other.position.TermOf(shared)
+	return !h.mixed && !other.mixed && (ours == theirs || ours == history.Term{} || theirs == history.Term{})
 }
 
 type listing struct {
@@ -122,23 +141,15 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with", table)
 		}
 	}
-	rows := node.Copy(p).Partition.Rows
-	found := held{folder: folder, frontier: rows.Frontier, position: rows.History.At(rows.Ceiling())}
+	found := describe(folder, node.Copy(p).Partition.Rows)
 	for _, earlier := range f.copies[p] {
-		if diverged(earlier.position, found.position) {
-			return fmt.Errorf("its partition %d has publishes of another history than that of %s, so their versions cannot be compared: "+
+		if !found.comparable(earlier) {
+			return fmt.Errorf("its partition %d may have publishes of another history than that of %s, so their versions cannot be compared: "+
 				"salvage the two into different folders, and import both", p, earlier.folder)
 		}
 	}
 	f.copies[p] = append(f.copies[p], found)
 	return nil
-}
-
-// diverged reports whether two copies are known to have followed different logs.
-func diverged(a, b history.Position) bool {
-	shared := min(a.Highest, b.Highest)
-	ours, theirs := a.TermOf(shared), b.TermOf(shared)
-	return ours != theirs && ours != history.Term{} && theirs != history.Term{}
 }
 
 // Close unlocks the folders.
