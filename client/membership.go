@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -64,99 +62,6 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 			cluster = newer
 		}
 	}
-}
-
-// Override has the given groups, or all, go on with the origin nodes that are up,
-// if they are without a leader. Acknowledged rows that only other nodes hold are
-// lost. A group that a region is ahead of, as after a restore from a backup, replaces
-// that region's rows by its own. It returns what was done, by group.
-func Override(ctx context.Context, origins []string, groups []int, options ...grpc.DialOption) (map[int][]string, error) {
-	cluster, err := describeOrigin(ctx, origins, options, describeNodes)
-	if err != nil {
-		return nil, err
-	}
-	claims, err := askOrigins(ctx, cluster, options, leadersOf)
-	if err != nil {
-		return nil, err
-	}
-	var led, leaderless []uint32
-	for group := range cluster.Groups {
-		switch {
-		case len(groups) > 0 && !slices.Contains(groups, int(group)):
-		case slices.ContainsFunc(claims, func(c *freshetv1.WatchLeadersResponse) bool { return c.GetTerms()[group] != 0 }):
-			led = append(led, group) // a node that is cut off from a healthy group would go on alone, and prevail
-		default:
-			leaderless = append(leaderless, group)
-		}
-	}
-	outcomes := map[int][]string{}
-	err = overrideOnAll(ctx, cluster, options, leaderless, led, outcomes)
-	for lastChange := time.Now(); err == nil && time.Since(lastChange) < overrideSettles; {
-		select {
-		case <-ctx.Done():
-			return outcomes, ctx.Err()
-		case <-time.After(200 * time.Millisecond):
-		}
-		overridden := len(outcomes)
-		rest := slices.DeleteFunc(slices.Concat(led, leaderless), func(group uint32) bool { return outcomes[int(group)] != nil })
-		err = overrideOnAll(ctx, cluster, options, nil, rest, outcomes)
-		if len(outcomes) > overridden {
-			lastChange = time.Now()
-		}
-	}
-	return outcomes, err
-}
-
-// overrideSettles is how long Override goes on after the last group that it changed. Just after a restore,
-// groups elect leaders and find out that they are behind one by one, so a single round would miss some.
-// The wait also lets the last override get into its log before the operator restarts the trainers.
-const overrideSettles = 3 * time.Second
-
-// overrideOnAll has every node do its part, and adds what they did to outcomes.
-func overrideOnAll(
-	ctx context.Context, cluster *freshetv1.DescribeResponse, options []grpc.DialOption, leaderless, led []uint32, outcomes map[int][]string,
-) error {
-	answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*map[uint32]string, error) {
-		done, err := overrideOn(ctx, freshetv1.NewMembershipServiceClient(node), leaderless, led)
-		return &done, err
-	})
-	for i, done := range answers {
-		if done == nil {
-			continue
-		}
-		for group, outcome := range *done {
-			outcomes[int(group)] = append(outcomes[int(group)], cluster.Origins[i].Name+" "+outcome)
-		}
-	}
-	return err
-}
-
-// overrideOn has one node do its part, and returns what it did, by group.
-func overrideOn(ctx context.Context, node freshetv1.MembershipServiceClient, leaderless, led []uint32) (map[uint32]string, error) {
-	done := map[uint32]string{}
-	if len(leaderless) > 0 {
-		answer, err := node.Override(ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: leaderless})
-		if err != nil {
-			return done, err
-		}
-		maps.Copy(done, answer.Outcomes)
-	}
-	if len(led) > 0 {
-		answer, err := node.AcceptLoss(ctx, &freshetv1.AcceptLossRequest{AcceptDataLoss: true, Groups: led})
-		if err != nil && status.Code(err) != codes.Unimplemented { // an older release never stops for a loss
-			return done, err
-		}
-		maps.Copy(done, answer.GetOutcomes())
-	}
-	return done, nil
-}
-
-func leadersOf(ctx context.Context, node *grpc.ClientConn) (*freshetv1.WatchLeadersResponse, error) {
-	stream, err := freshetv1.NewPublishServiceClient(node).WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return stream.Recv()
 }
 
 // askOrigins makes a call on every origin node. One that is down has a nil answer, and is no error.

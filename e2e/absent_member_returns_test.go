@@ -12,7 +12,6 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // originsWithBytesOnDisk names the origin nodes that have some bytes in any file.
@@ -74,9 +73,6 @@ func (c cluster) expectTwoDisksWithoutOneFollower(returned *local.Process) {
 // Two members go on without the third, and lose what only that one holds, as the operator has accepted.
 // The third then comes back. It must give up its data, and every later publish must be on two disks.
 func TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, rolledBack := range map[string]bool{"the override lost entries": true, "control: it lost none": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -115,17 +111,16 @@ func TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns(t *testing.
 }
 
 // The whole origin was started on a backup by mistake. docs/recovery.md says to restart it on the newer folders, and
-// docs/origin.md to restart one node at a time. No override is given. Publishes must still be on two disks meanwhile.
+// docs/origin.md to restart one node at a time. Publishes must still be on two disks meanwhile, so the node on
+// its newer folder counts for nothing until an override. The region is cut off, or it would stop all publishes by itself.
 func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	plan := smallest()
-	plan.Binary, plan.Copies = plainBinary, 0
+	plan.Binary, plan.Copies, plan.Cuttable = plainBinary, 0, true
 	plan.Settings = "cluster: e2e\npartitions: 1\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}"
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, []uint64{0}, nil)
+	c.SetCut("europe", c.Origins, true)
 	backups := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
 	for id := range uint64(500) {
@@ -135,16 +130,25 @@ func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T
 	c.restartOn(backups, c.Origins...)
 	c.awaitWhole()
 
-	c.restartOn(newer, c.Origins[2])
-	c.expectTwoDisksWithoutOneFollower(c.Origins[2])
+	returned := c.Origins[2]
+	c.restartOn(newer, returned)
+	publisher := c.publisher("meanwhile")
+	c.awaitNotReady(returned, "its log differs")
+	follower := c.Origins[1]
+	if c.awaitLeaderOfOnlyGroup() == follower {
+		follower = c.Origins[0]
+	}
+	follower.Kill()
+	c.checkStuck(publisher, "its log differs")
+
+	c.must(follower.Start())
+	t.Log(c.mustCommand("override", "--accept-data-loss"))
+	c.expectTwoDisksWithoutOneFollower(returned)
 }
 
 // As in TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns, but the two that go on elect a leader in a term that the absent member has seen too.
 // Its lost entries then pass for theirs. It must not come to lead without what was acknowledged after the override.
 func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, rolledBack := range map[string]bool{"the override lost entries": true, "control: it lost none": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -219,13 +223,10 @@ func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
 // docs/recovery.md says that what was published onto the backup is lost when the origin goes back,
 // and that nothing is deleted. So the newer folders' rows must be there in the end.
 func TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, nodeByNode := range map[string]bool{"node by node": true, "control: all at once": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
-			plan.Binary, plan.Copies = plainBinary, 0
+			plan.Binary, plan.Copies, plan.Cuttable = plainBinary, 0, true
 			plan.Settings = "cluster: e2e\npartitions: 1\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}\n  - {name: tower, format: fp32, dense: true}"
 			c := start(t, plan)
 			trainer := newTrainer(c.publisher("trainer"))
@@ -236,17 +237,23 @@ func TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows(t *testing.T) {
 			c.awaitEqual(trainer)
 			newer := c.moveAway(c.Origins...)
 
+			c.SetCut("europe", c.Origins, true) // or it would stop the publishes
 			c.restartOn(backups, c.Origins...)
 			for range 250 { // enough for three rounds of checkpoints
 				_, err := trainer.publisher.Publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{0}, Values: make([]byte, 1<<20)})
 				c.must(err)
 			}
+			c.SetCut("europe", c.Origins, false)
 			c.awaitStatus("restart it on the newest")
 
 			if nodeByNode {
-				for _, node := range c.Origins {
+				for i, node := range c.Origins {
 					c.restartOn(newer, node)
-					c.awaitReadyz(node)
+					if i < len(c.Origins)-1 {
+						c.awaitNotReady(node, "its log differs")
+					} else {
+						c.awaitReadyz(node)
+					}
 					time.Sleep(3 * time.Second)
 				}
 			} else {

@@ -79,6 +79,7 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 			stopTraining()
 			t.Logf("it led when it was outvoted: %t", strings.Contains(victim.Log(1000), fmt.Sprintf(`"no longer leading" group=%d`, group)))
 			c.awaitWhole()
+			c.awaitStatus(fmt.Sprintf(`%s: has kept the rows that were outvoted, in \S+/outvoted-group-%d-`, victim.Name, group))
 			for _, node := range c.Origins {
 				if count := c.metric(node, fmt.Sprintf(`freshet_group_outvoted{group="%d"}`, group)); (count == 1) != (node == victim) {
 					t.Errorf("%s was outvoted %v times", node.Name, count)

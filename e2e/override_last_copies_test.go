@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,9 +36,6 @@ func (c cluster) leaveBehind(trainer *trainer, missed func()) {
 
 // One disk is lost, which is within the assumptions of promise 1. The other holder of the rows is only down, and comes back.
 func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, override := range map[string]bool{"control": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -102,9 +101,6 @@ func TestAnOverrideKeepsWhatAConnectedRegionHolds(t *testing.T) {
 // No disk is lost and no node crashes. The operator is on the small side of a cut, and takes the other two nodes for dead.
 // They go on acknowledging publishes, while the node that was overridden acknowledges none.
 func TestAnOverrideBehindACutKeepsWhatTheMajorityAcknowledges(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, override := range map[string]bool{"control": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, smallest())
@@ -168,4 +164,70 @@ func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
 	if versions, err := replaced.Publish(ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(9)}); err == nil {
 		t.Errorf("a trainer that had been replaced wrote user 7, at version %d", versions[0])
 	}
+}
+
+// The disk comes back after training has gone on. Its writes and deletes return, but not over what was published since.
+func TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer, returning := newTrainer(c.publisher("trainer")), c.Origins[2]
+	const changed, deleted, writtenSince, added = 1, 2, 3, 1000
+	c.leaveBehind(trainer, func() {
+		c.SetCut("europe", c.Origins, true)
+		c.publishUsers(trainer, 2, []uint64{changed, writtenSince, added}, []uint64{deleted})
+	})
+	c.must(os.RemoveAll(c.Origins[1].Data))
+	c.mustCommand("override", "--accept-data-loss")
+	c.must(c.Origins[1].Start())
+	trainer.publisher = c.publisher("restarted")
+	c.publishUsers(trainer, 3, []uint64{writtenSince}, nil)
+
+	c.must(returning.Start())
+	origin := c.origin()
+	c.await(func() error {
+		return c.originHas(origin, trainer, "users", []uint64{changed, deleted, writtenSince, added})
+	})
+	c.await(func() error {
+		if kept, _ := filepath.Glob(filepath.Join(returning.Data, "aside-*")); len(kept) > 0 {
+			return fmt.Errorf("%v have been merged, and are still there", kept)
+		}
+		return nil
+	})
+	c.awaitWhole()
+}
+
+// The origin is restored, and writes a row again before a newer disk returns. The override then hides which is newer.
+func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer, returning := newTrainer(c.publisher("trainer")), c.Origins[2]
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.SetCut("europe", c.Origins, true)
+	backups := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.publishUsers(trainer, 2, hundredUsers(0), nil)
+	newer := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	restarted := newTrainer(c.publisher("restarted"))
+	c.publishUsers(restarted, 3, hundredUsers(0), nil)
+
+	c.restartOn(newer, returning)
+	c.awaitNotReady(returning, "its log differs")
+	c.mustCommand("override", "--accept-data-loss")
+	c.awaitWhole()
+	for group := range 3 {
+		c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+: \d+ rows may be newer there or at the origin`, group))
+	}
+	origin, rescued := c.origin(), t.TempDir()
+	c.must(c.originHas(origin, restarted, "users", hundredUsers(0)))
+
+	kept, err := filepath.Glob(filepath.Join(returning.Data, "aside-*"))
+	c.must(err)
+	if output, err := c.salvage(rescued, kept...); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.mustCommand("import", rescued, "--doubtful", "take")
+	c.must(c.originHas(origin, trainer, "users", hundredUsers(0)))
 }

@@ -6,19 +6,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // One machine is gone for good, and the other two are started again, so the operator overrides, as status says.
 // One of the two is up, but has yet to finish loading its checkpoint. It alone holds some acknowledged publishes.
 func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, overrideWhen := range map[string]string{
 		"while it loads":              "it is loading its checkpoint",
 		"control: when it has loaded": "cannot trust its disk",
@@ -75,4 +72,18 @@ func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node answers nobody while it reads its log, and nor does one that is paused. Either may have the best log.
+func TestAnOverrideWaitsForANodeThatIsRunningAndSilent(t *testing.T) {
+	c := start(t, smallest())
+	gone, silent := c.Origins[1], c.Origins[2]
+	gone.Kill()
+	c.must(silent.Signal(syscall.SIGSTOP))
+	output, err := c.command("override", "--accept-data-loss", "--timeout", "15s")
+	if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, silent.Name+" takes connections") || strings.Contains(said, "goes on") {
+		t.Errorf("the override said: %s", said)
+	}
+	c.must(silent.Signal(syscall.SIGCONT))
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
 }

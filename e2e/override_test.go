@@ -71,8 +71,7 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 	c.must(survivor.Start())
 	c.checkStuck(trainer.publisher, "freshet override")
 	c.mustCommand("override", "--accept-data-loss")
-	c.must(others[0].Start())
-	c.must(others[1].Start())
+	c.restartOn(nil, others...) // their disks would bring the rows back
 	c.awaitWhole()
 
 	// Nothing is published again. Asia comes back only when training has gone on, with other rows.

@@ -39,7 +39,9 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 type overrideCommand struct {
 	originFlags
 	AcceptDataLoss bool  `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
-	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, or behind a region."`
+	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, has a member whose log differs, or is behind a region."`
+
+	Timeout time.Duration `default:"30s" help:"How long to wait for nodes that are loading, or that have yet to hear each other."`
 }
 
 func (*overrideCommand) Help() string {
@@ -51,15 +53,14 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return errors.New("an override can lose acknowledged rows: read `freshet override --help`, then add --accept-data-loss")
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*patience) // it asks several times, and a silent node delays each
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	outcomes, err := client.Override(ctx, c.Origin, c.Group, c.dialOption)
 	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
-		return errors.New("nothing was overridden: no group is behind a region, and each has a leader, can elect one, or has no member left. " +
-			"A node that has only just started cannot tell yet: try again in a few seconds, and see `freshet status`")
+		return errors.New("nothing was overridden: no group is behind a region, and each has a leader or has no member left: see `freshet status`")
 	}
 	return err
 }

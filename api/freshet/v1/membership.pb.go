@@ -287,20 +287,182 @@ func (x *GroupReplacement) GetMembers() []string {
 	return nil
 }
 
+type PlanOverrideRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means all.
+	Groups []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The origin nodes that answer the caller. This node waits until they answer it too.
+	Reached       []string `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanOverrideRequest) Reset() {
+	*x = PlanOverrideRequest{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanOverrideRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanOverrideRequest) ProtoMessage() {}
+
+func (x *PlanOverrideRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanOverrideRequest.ProtoReflect.Descriptor instead.
+func (*PlanOverrideRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlanOverrideRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *PlanOverrideRequest) GetReached() []string {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+type PlanOverrideResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By group.
+	Plans         map[uint32]*OverridePlan `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanOverrideResponse) Reset() {
+	*x = PlanOverrideResponse{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanOverrideResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanOverrideResponse) ProtoMessage() {}
+
+func (x *PlanOverrideResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanOverrideResponse.ProtoReflect.Descriptor instead.
+func (*PlanOverrideResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PlanOverrideResponse) GetPlans() map[uint32]*OverridePlan {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+type OverridePlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the node would do now, or else why it cannot tell yet. Both are empty if it has nothing to do.
+	Action  string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	Waiting string `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The node leads the group, so no other may be told to act.
+	Leading       bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverridePlan) Reset() {
+	*x = OverridePlan{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverridePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverridePlan) ProtoMessage() {}
+
+func (x *OverridePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverridePlan.ProtoReflect.Descriptor instead.
+func (*OverridePlan) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OverridePlan) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *OverridePlan) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *OverridePlan) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 type OverrideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be true.
 	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	// Empty means all. Leave out groups that any node leads: a node that is cut
-	// off from a healthy group cannot tell, and would go on alone.
-	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Empty means all.
+	Groups []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// As in PlanOverrideRequest.
+	Reached       []string `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +474,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +487,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OverrideRequest) GetAcceptDataLoss() bool {
@@ -342,6 +504,13 @@ func (x *OverrideRequest) GetGroups() []uint32 {
 	return nil
 }
 
+func (x *OverrideRequest) GetReached() []string {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
 type OverrideResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What this node did, for each group in which it did something.
@@ -352,7 +521,7 @@ type OverrideResponse struct {
 
 func (x *OverrideResponse) Reset() {
 	*x = OverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +533,7 @@ func (x *OverrideResponse) String() string {
 func (*OverrideResponse) ProtoMessage() {}
 
 func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +546,7 @@ func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideResponse.ProtoReflect.Descriptor instead.
 func (*OverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OverrideResponse) GetOutcomes() map[uint32]string {
@@ -399,7 +568,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +580,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +593,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptLossRequest) GetAcceptDataLoss() bool {
@@ -451,7 +620,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +632,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +645,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcceptLossResponse) GetOutcomes() map[uint32]string {
@@ -507,10 +676,25 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\x10GroupReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"S\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"G\n" +
+	"\x13PlanOverrideRequest\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
+	"\areached\x18\x02 \x03(\tR\areached\"\xad\x01\n" +
+	"\x14PlanOverrideResponse\x12A\n" +
+	"\x05plans\x18\x01 \x03(\v2+.freshet.v1.PlanOverrideResponse.PlansEntryR\x05plans\x1aR\n" +
+	"\n" +
+	"PlansEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.freshet.v1.OverridePlanR\x05value:\x028\x01\"Z\n" +
+	"\fOverridePlan\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x18\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\"m\n" +
 	"\x0fOverrideRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x97\x01\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
+	"\areached\x18\n" +
+	" \x03(\tR\areached\"\x97\x01\n" +
 	"\x10OverrideResponse\x12F\n" +
 	"\boutcomes\x18\x01 \x03(\v2*.freshet.v1.OverrideResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
@@ -523,10 +707,11 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2,.freshet.v1.AcceptLossResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xf9\x02\n" +
 	"\x11MembershipService\x129\n" +
 	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
-	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12E\n" +
+	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12Q\n" +
+	"\fPlanOverride\x12\x1f.freshet.v1.PlanOverrideRequest\x1a .freshet.v1.PlanOverrideResponse\x12E\n" +
 	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12K\n" +
 	"\n" +
 	"AcceptLoss\x12\x1d.freshet.v1.AcceptLossRequest\x1a\x1e.freshet.v1.AcceptLossResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
@@ -543,37 +728,45 @@ func file_freshet_v1_membership_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_membership_proto_rawDescData
 }
 
-var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_freshet_v1_membership_proto_goTypes = []any{
-	(*InitRequest)(nil),        // 0: freshet.v1.InitRequest
-	(*InitResponse)(nil),       // 1: freshet.v1.InitResponse
-	(*ReplaceRequest)(nil),     // 2: freshet.v1.ReplaceRequest
-	(*ReplaceResponse)(nil),    // 3: freshet.v1.ReplaceResponse
-	(*GroupReplacement)(nil),   // 4: freshet.v1.GroupReplacement
-	(*OverrideRequest)(nil),    // 5: freshet.v1.OverrideRequest
-	(*OverrideResponse)(nil),   // 6: freshet.v1.OverrideResponse
-	(*AcceptLossRequest)(nil),  // 7: freshet.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil), // 8: freshet.v1.AcceptLossResponse
-	nil,                        // 9: freshet.v1.OverrideResponse.OutcomesEntry
-	nil,                        // 10: freshet.v1.AcceptLossResponse.OutcomesEntry
+	(*InitRequest)(nil),          // 0: freshet.v1.InitRequest
+	(*InitResponse)(nil),         // 1: freshet.v1.InitResponse
+	(*ReplaceRequest)(nil),       // 2: freshet.v1.ReplaceRequest
+	(*ReplaceResponse)(nil),      // 3: freshet.v1.ReplaceResponse
+	(*GroupReplacement)(nil),     // 4: freshet.v1.GroupReplacement
+	(*PlanOverrideRequest)(nil),  // 5: freshet.v1.PlanOverrideRequest
+	(*PlanOverrideResponse)(nil), // 6: freshet.v1.PlanOverrideResponse
+	(*OverridePlan)(nil),         // 7: freshet.v1.OverridePlan
+	(*OverrideRequest)(nil),      // 8: freshet.v1.OverrideRequest
+	(*OverrideResponse)(nil),     // 9: freshet.v1.OverrideResponse
+	(*AcceptLossRequest)(nil),    // 10: freshet.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 11: freshet.v1.AcceptLossResponse
+	nil,                          // 12: freshet.v1.PlanOverrideResponse.PlansEntry
+	nil,                          // 13: freshet.v1.OverrideResponse.OutcomesEntry
+	nil,                          // 14: freshet.v1.AcceptLossResponse.OutcomesEntry
 }
 var file_freshet_v1_membership_proto_depIdxs = []int32{
 	4,  // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
-	9,  // 1: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
-	10, // 2: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
-	0,  // 3: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
-	2,  // 4: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
-	5,  // 5: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	7,  // 6: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
-	1,  // 7: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
-	3,  // 8: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	6,  // 9: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	8,  // 10: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	12, // 1: freshet.v1.PlanOverrideResponse.plans:type_name -> freshet.v1.PlanOverrideResponse.PlansEntry
+	13, // 2: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
+	14, // 3: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
+	7,  // 4: freshet.v1.PlanOverrideResponse.PlansEntry.value:type_name -> freshet.v1.OverridePlan
+	0,  // 5: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
+	2,  // 6: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
+	5,  // 7: freshet.v1.MembershipService.PlanOverride:input_type -> freshet.v1.PlanOverrideRequest
+	8,  // 8: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
+	10, // 9: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
+	1,  // 10: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	3,  // 11: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	6,  // 12: freshet.v1.MembershipService.PlanOverride:output_type -> freshet.v1.PlanOverrideResponse
+	9,  // 13: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	11, // 14: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_membership_proto_init() }
@@ -587,7 +780,7 @@ func file_freshet_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_membership_proto_rawDesc), len(file_freshet_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

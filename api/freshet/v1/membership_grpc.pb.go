@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	MembershipService_Init_FullMethodName       = "/freshet.v1.MembershipService/Init"
-	MembershipService_Replace_FullMethodName    = "/freshet.v1.MembershipService/Replace"
-	MembershipService_Override_FullMethodName   = "/freshet.v1.MembershipService/Override"
-	MembershipService_AcceptLoss_FullMethodName = "/freshet.v1.MembershipService/AcceptLoss"
+	MembershipService_Init_FullMethodName         = "/freshet.v1.MembershipService/Init"
+	MembershipService_Replace_FullMethodName      = "/freshet.v1.MembershipService/Replace"
+	MembershipService_PlanOverride_FullMethodName = "/freshet.v1.MembershipService/PlanOverride"
+	MembershipService_Override_FullMethodName     = "/freshet.v1.MembershipService/Override"
+	MembershipService_AcceptLoss_FullMethodName   = "/freshet.v1.MembershipService/AcceptLoss"
 )
 
 // MembershipServiceClient is the client API for MembershipService service.
@@ -40,8 +41,12 @@ type MembershipServiceClient interface {
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*ReplaceResponse, error)
-	// Override has groups that are without a leader go on with the nodes that are
-	// up. Acknowledged rows that only the other nodes hold are lost for good.
+	// PlanOverride says what Override would do. Call it on every node first, and
+	// then call Override for a group only if exactly one node would act.
+	PlanOverride(ctx context.Context, in *PlanOverrideRequest, opts ...grpc.CallOption) (*PlanOverrideResponse, error)
+	// Override has groups go on from this node's log: those that are without a leader, if
+	// it has the best log of the nodes that are up, and those that it leads, if a member's
+	// log differs. Acknowledged rows that only other nodes hold are missing until those return.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error)
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a
@@ -71,6 +76,16 @@ func (c *membershipServiceClient) Replace(ctx context.Context, in *ReplaceReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplaceResponse)
 	err := c.cc.Invoke(ctx, MembershipService_Replace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipServiceClient) PlanOverride(ctx context.Context, in *PlanOverrideRequest, opts ...grpc.CallOption) (*PlanOverrideResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlanOverrideResponse)
+	err := c.cc.Invoke(ctx, MembershipService_PlanOverride_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +127,12 @@ type MembershipServiceServer interface {
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error)
-	// Override has groups that are without a leader go on with the nodes that are
-	// up. Acknowledged rows that only the other nodes hold are lost for good.
+	// PlanOverride says what Override would do. Call it on every node first, and
+	// then call Override for a group only if exactly one node would act.
+	PlanOverride(context.Context, *PlanOverrideRequest) (*PlanOverrideResponse, error)
+	// Override has groups go on from this node's log: those that are without a leader, if
+	// it has the best log of the nodes that are up, and those that it leads, if a member's
+	// log differs. Acknowledged rows that only other nodes hold are missing until those return.
 	Override(context.Context, *OverrideRequest) (*OverrideResponse, error)
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a
@@ -134,6 +153,9 @@ func (UnimplementedMembershipServiceServer) Init(context.Context, *InitRequest) 
 }
 func (UnimplementedMembershipServiceServer) Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Replace not implemented")
+}
+func (UnimplementedMembershipServiceServer) PlanOverride(context.Context, *PlanOverrideRequest) (*PlanOverrideResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanOverride not implemented")
 }
 func (UnimplementedMembershipServiceServer) Override(context.Context, *OverrideRequest) (*OverrideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
@@ -198,6 +220,24 @@ func _MembershipService_Replace_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipService_PlanOverride_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanOverrideRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServiceServer).PlanOverride(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipService_PlanOverride_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServiceServer).PlanOverride(ctx, req.(*PlanOverrideRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _MembershipService_Override_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OverrideRequest)
 	if err := dec(in); err != nil {
@@ -248,6 +288,10 @@ var MembershipService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Replace",
 			Handler:    _MembershipService_Replace_Handler,
+		},
+		{
+			MethodName: "PlanOverride",
+			Handler:    _MembershipService_PlanOverride_Handler,
 		},
 		{
 			MethodName: "Override",

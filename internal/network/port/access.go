@@ -56,6 +56,8 @@ var access = map[string]roles{
 	"/freshet.v1.MembershipService/AcceptLoss": operators,
 	"/freshet.v1.MembershipService/Override":   operators,
 
+	"/freshet.v1.MembershipService/PlanOverride": operators,
+
 	"/freshet.report.v1.CatalogService/Catalog": origins,
 
 	"/freshet.report.v1.ReportService/Report": origins,

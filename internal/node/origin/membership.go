@@ -43,7 +43,24 @@ func (o *origin) Replace(_ context.Context, request *freshetv1.ReplaceRequest) (
 
 // seats reports whether a node is a member of any group, which it can be after leaving the configuration.
 func (o *origin) seats(node string) bool {
-	return slices.ContainsFunc(o.groups.status(), func(s group.Status) bool { return slices.Contains(s.Members, node) })
+	return slices.ContainsFunc(o.groups.status(), func(s group.Status) bool { return s.Seats(node) })
+}
+
+// PlanOverride is part of the MembershipService.
+func (o *origin) PlanOverride(ctx context.Context, request *freshetv1.PlanOverrideRequest) (*freshetv1.PlanOverrideResponse, error) {
+	if err := o.checkOverride(ctx, true); err != nil {
+		return nil, err
+	}
+	response := &freshetv1.PlanOverrideResponse{Plans: map[uint32]*freshetv1.OverridePlan{}}
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for number := range uint32(o.shape.Groups) {
+			if len(request.Groups) == 0 || slices.Contains(request.Groups, number) {
+				plan := node.PlanOverride(now, int(number), request.Reached...)
+				response.Plans[number] = &freshetv1.OverridePlan{Action: plan.Action, Waiting: plan.Waiting, Leading: plan.Leading}
+			}
+		}
+	})
+	return response, nil
 }
 
 // Override is part of the MembershipService.
@@ -57,7 +74,7 @@ func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideReques
 			if len(request.Groups) > 0 && !slices.Contains(request.Groups, number) {
 				continue
 			}
-			if outcome := node.Override(now, int(number)); outcome != "" {
+			if outcome := node.Override(now, int(number), request.Reached...); outcome != "" {
 				response.Outcomes[number] = outcome
 			}
 		}

@@ -39,12 +39,16 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		versions[held.Partition.Group(o.shape.Groups)] = uint64(held.Frontier)
 	}
 	for _, s := range o.groups.status() {
+		setAside := o.asides.describe(s.Group)
 		if !s.Seated && s.Waiting == "" {
+			if len(setAside) > 0 {
+				groups = append(groups, &report.Group{Group: uint32(s.Group), SetAside: setAside, Waiting: "it has no seat"})
+			}
 			continue
 		}
 		g := &report.Group{
 			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting, Follows: s.Follows,
-			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence,
+			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence, SetAside: setAside,
 		}
 		if s.Leading {
 			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())

@@ -76,6 +76,7 @@ type origin struct {
 	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
 	groups      groups
+	asides      *asides
 	// rescuing has a lock for each group, with which a rescue holds publishes back between its comparison
 	// and its entry. That only spares it from comparing again: the ledger refuses a rescue that was overtaken.
 	rescuing []sync.RWMutex
@@ -111,9 +112,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	claim, id, err := disk.Claim(folder, disk.Identity{
-		Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups,
-	}, group.FilePrefixes...)
+	owner := disk.Identity{Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups}
+	claim, id, err := disk.Claim(folder, owner, group.FilePrefixes...)
 	if err != nil {
 		return err
 	}
@@ -121,6 +121,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	o.enrol(folder, id)
+	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
+	if err := o.asides.removeUnfinished(); err != nil {
+		return err
+	}
 	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
 		grpc.MaxRecvMsgSize(freshetv1.MaxMessageBytes), grpc.MaxConcurrentStreams(callsPerConnection), grpc.WaitForHandlers(true))
 	if err != nil {
@@ -186,6 +190,8 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		OverrideEntry:   o.overrideEntry,
 		TermEntry:       termEntry,
+		SetAside:        o.setAside,
+		Wall:            time.Now,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})
 }
@@ -220,6 +226,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
+	tasks.Go(func() error { o.mergeAsides(life); return nil })
 	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })

@@ -126,6 +126,7 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 		"region_silent":                 func(s *scene) { s.relays = nil },
 		"no_leader origin_down":         func(s *scene) { s.origins = slices.Delete(s.origins, 1, 2) },
 		"member_waiting":                func(s *scene) { s.origins[0].Groups[0].Waiting = "catching up" },
+		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].SetAside = []string{"in a folder"} },
 		"budgets_differ":                func(s *scene) { s.origins[2].Sender.Links[0].BudgetBitsPerSecond = 20e6 },
 		"node_trouble":                  func(s *scene) { s.hosts["h0"].Trouble = "the disk is full" },
 		"rows_unserved hosts_not_ready": func(s *scene) { s.hosts["h1"].Refusal = "stale" },

@@ -22,24 +22,25 @@ const (
 )
 
 var (
-	originDown     = problem{"origin_down", warning}
-	originCutOff   = problem{"origin_cut_off", warning}
-	memberWaiting  = problem{"member_waiting", warning}
-	memberOutvoted = problem{"member_outvoted", warning}
-	membersDiffer  = problem{"members_differ", critical}
-	noLeader       = problem{"no_leader", critical}
-	nodeTrouble    = problem{"node_trouble", warning}
-	nodeSick       = problem{"node_sick", warning}
-	budgetsDiffer  = problem{"budgets_differ", warning}
-	relaySilent    = problem{"relay_silent", warning}
-	regionSilent   = problem{"region_silent", critical}
-	ageUnknown     = problem{"age_unknown", critical}
-	targetMissed   = problem{"target_missed", warning}
-	boundNear      = problem{"bound_near", critical}
-	boundPassed    = problem{"bound_passed", critical}
-	hostsNotReady  = problem{"hosts_not_ready", warning}
-	hostsLost      = problem{"hosts_lost", warning}
-	rowsUnserved   = problem{"rows_unserved", critical}
+	originDown      = problem{"origin_down", warning}
+	originCutOff    = problem{"origin_cut_off", warning}
+	memberWaiting   = problem{"member_waiting", warning}
+	memberOutvoted  = problem{"member_outvoted", warning}
+	membersDiffer   = problem{"members_differ", critical}
+	originRowsAside = problem{"origin_rows_aside", warning}
+	noLeader        = problem{"no_leader", critical}
+	nodeTrouble     = problem{"node_trouble", warning}
+	nodeSick        = problem{"node_sick", warning}
+	budgetsDiffer   = problem{"budgets_differ", warning}
+	relaySilent     = problem{"relay_silent", warning}
+	regionSilent    = problem{"region_silent", critical}
+	ageUnknown      = problem{"age_unknown", critical}
+	targetMissed    = problem{"target_missed", warning}
+	boundNear       = problem{"bound_near", critical}
+	boundPassed     = problem{"bound_passed", critical}
+	hostsNotReady   = problem{"hosts_not_ready", warning}
+	hostsLost       = problem{"hosts_lost", warning}
+	rowsUnserved    = problem{"rows_unserved", critical}
 )
 
 func (m *merger) warn(p problem, subject, format string, arguments ...any) {
@@ -62,6 +63,9 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 }
 
 func (m *merger) warnOfDivergence(node string, member *report.Group) {
+	for _, folder := range member.SetAside {
+		m.warn(originRowsAside, node, "%s", folder)
+	}
 	switch {
 	case member.Disputed:
 		m.warn(membersDiffer, node, "in group %d, %s", member.Group, member.Divergence)

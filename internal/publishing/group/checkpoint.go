@@ -18,8 +18,9 @@ const (
 	idleRest   = 30 * time.Second
 	restFactor = 100
 	// overdueFactor times the usual growth, and the node takes no more proposals.
-	overdueFactor  = 8
-	maxHeaderBytes = 64 << 10
+	overdueFactor = 8
+	// maxHeaderBytes has room for the outline of a million terms.
+	maxHeaderBytes = 128 << 20
 
 	checkpointPrefix = "group-"
 )
@@ -70,7 +71,7 @@ func (n *Node) maybeStartRound(now time.Duration) {
 	r := &n.rounds
 	unsaved := r.kept > 2*n.roundBytes() // the state has shrunk, and the log should follow
 	for _, g := range n.groups {
-		if g.loading {
+		if g.busy != "" {
 			return
 		}
 		if m := g.member; r.urgent && m != nil && m.handed.Index < m.hard.Commit {
@@ -124,6 +125,15 @@ type imageHeader struct {
 	Term uint64
 	// CopiedFrom is the member's; see compare.go.
 	CopiedFrom string
+	// Runs are the terms up to At. An earlier release kept none.
+	Runs []termRun `json:",omitempty"`
+}
+
+func (h imageHeader) outline() outline {
+	if len(h.Runs) == 0 {
+		return outlineAt(h.At)
+	}
+	return outline{Runs: h.Runs, Last: h.At.Index}
 }
 
 func (h imageHeader) writeTo(w io.Writer) error {
@@ -151,6 +161,7 @@ func checkpointName(group int) string { return fmt.Sprint(checkpointPrefix, grou
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {
 	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
+	header.Runs = m.outline.upTo(m.handed.Index).Runs
 	var image Image
 	m.onMachine(func(time.Duration) { image = m.machine.Freeze() }, func(time.Duration) {
 		then(image, func(w io.Writer) error {
@@ -212,7 +223,13 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	for len(m.pending) > 0 && m.pending[0].index <= saved.At.Index {
 		m.pending = m.pending[1:]
 	}
+	m.outline = saved.outline()
 	if m.storage.holds(saved.At) {
+		for i, e := range m.storage.entries {
+			if e.Index > saved.At.Index {
+				m.outline.add(position{e.Term, e.Index}, e.Type, int(e.Length), func() []byte { return m.storage.entry(i).Data })
+			}
+		}
 		return nil
 	}
 	// The log stops short of a committed entry or contradicts it, so none of it is of use.

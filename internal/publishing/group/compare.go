@@ -4,7 +4,7 @@ package group
 // a member whose rows are wrong under good checksums, and as leader it would "mend"
 // every region with them. So the leader has all members digest their rows through the
 // log, and their answers carry the results. Each member judges only itself: if the other
-// two agree against it, it gives up its data, as it would a damaged disk.
+// two agree against it, it sets its rows aside and rejoins.
 //
 // A round follows each load of a checkpoint or snapshot, which is how wrong rows
 // get in, and comes before each audit of the regions. A member that has just copied
@@ -126,10 +126,11 @@ func (m *member) judge(now time.Duration) {
 	case v.vouched:
 		m.disagreeing = nil
 		m.endAudit(round, m.machine.Audit)
+	case m.majority(v.differing) && m.saving: // a later answer will call again
 	case m.majority(v.differing):
 		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
-		m.vacate(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)))
+		m.setAside(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true)
 	case !v.awaited:
 		if m.disagreeing == nil && v.differing != nil {
 			m.log.Error("the members' rows differ, and there is no majority", "others", v.differing)

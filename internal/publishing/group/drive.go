@@ -9,8 +9,12 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
-func (m *member) receive(now time.Duration, from string, message *raftpb.Message) {
-	if m.raft == nil || !m.admitted || m.node.rounds.urgent || message.GetTo() != m.id || !m.screen(now, from, message) {
+func (m *member) receive(now time.Duration, from string, envelope Message) {
+	message := envelope.raft
+	if m.raft == nil || !m.admitted || m.node.rounds.urgent || message.GetTo() != m.id {
+		return
+	}
+	if !m.mayHear(now, from, envelope) || !m.screen(now, from, message) {
 		return
 	}
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left
@@ -28,14 +32,23 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 		// A leader names as committed only an entry that this member has acknowledged.
 		committed := position{message.GetLogTerm(), message.GetCommit()}
 		if current && committed.Index > m.hard.Commit && !m.storage.holds(committed) {
-			m.vacate(fmt.Sprintf("it acknowledged entry %d and no longer has it, so its disk went back in time", committed.Index))
+			why := fmt.Sprintf("it acknowledged entry %d and no longer has it, so its disk went back in time", committed.Index)
+			if !m.hasOwnTail {
+				m.vacate(why)
+			} else if !m.saving { // or else at a later heartbeat
+				m.setAside(why, false)
+			}
 			return false
 		}
 	case raftpb.MsgApp:
 		return len(m.node.queued) < maxQueuedWrites
 	case raftpb.MsgAppResp:
 		// An id must not help to commit its own removal: its copy is about to be given up.
-		return m.latestRoster().has(message.GetFrom())
+		// And only a member of another history can acknowledge what this one has not sent.
+		return m.latestRoster().has(message.GetFrom()) && (message.GetIndex() <= m.last.Index || message.GetTerm() > m.hard.Term)
+	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		// Nor may it keep up a leader that can commit nothing, since an override leaves a leader alone.
+		return m.latestRoster().has(message.GetFrom()) || message.GetTerm() > m.hard.Term && message.GetReject()
 	case raftpb.MsgReadIndex:
 		return m.established() // or Raft would queue it without limit
 	case raftpb.MsgSnap:

@@ -110,6 +110,7 @@ func (m *member) observe(now time.Duration) {
 	status := m.raft.BasicStatus()
 	if m.term != m.hard.Term {
 		m.term, m.leaderlessTerms = m.hard.Term, min(m.leaderlessTerms+1, 4)
+		m.changedAt = now
 		m.postpone(now)
 	}
 	m.leader = status.Lead

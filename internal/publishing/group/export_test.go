@@ -24,3 +24,17 @@ func (n *Node) eachMember(visit func(*member)) {
 		}
 	}
 }
+
+// PendingVoters counts the voters of the last roster in a member's log that it has not applied, if there is one.
+func (n *Node) PendingVoters(group int) int {
+	if m := n.groups[group].member; m != nil && len(m.pending) > 0 {
+		return m.latestRoster().voters()
+	}
+	return 0
+}
+
+// Eligible reports whether an override could go on from the node's member.
+func (n *Node) Eligible(group int) bool {
+	m := n.groups[group].member
+	return m != nil && m.eligible()
+}

@@ -19,8 +19,9 @@ type group struct {
 	machine Machine
 	log     *slog.Logger
 
-	loading bool
-	member  *member
+	// busy says, in words, that the node is loading the group or setting it aside. It then only says so to those who ask.
+	busy   string
+	member *member
 	// lost says that the node once had a member, so the group must not be founded again.
 	lost bool
 	// claim is the id under which the node asks for its seat, or zero.
@@ -31,12 +32,16 @@ type group struct {
 	// answers holds each node's latest answer to a question of this run.
 	answers map[string]heard
 	askAt   time.Duration
+	// busyAt is when each node last said that it is busy.
+	busyAt map[string]time.Duration
+	// changedAt is the last time that the member had a leader, or that something happened which may lead to one.
+	changedAt time.Duration
 	// waiting is why the node cannot take part, in words.
 	waiting      string
 	waitingSince time.Duration
 	warned       bool
 
-	// override is an entry that has yet to get into the log, or nil; see override.go.
+	// override is an entry that has yet to get into the log, or nil; see record.go.
 	override []byte
 
 	// saving says that the checkpoint file is being replaced.
@@ -64,12 +69,12 @@ func (g *group) onMachine(work, then func(now time.Duration)) {
 }
 
 func (g *group) tick(now time.Duration) {
-	if g.loading {
+	if g.busy != "" {
 		return
 	}
 	g.ask(now)
 	g.reconsider(now)
-	if g.member != nil {
+	if g.member != nil && g.busy == "" {
 		g.member.tick(now)
 	}
 }
@@ -84,7 +89,7 @@ func (g *group) recover(stored *wal.Group) {
 		}
 		g.known, g.lost = c.Roster, true
 	}
-	g.loading = true
+	g.busy = "it is loading its checkpoint"
 	var saved imageHeader
 	var failure error
 	g.node.run(Lane(g.number), func(now time.Duration) error {
@@ -93,8 +98,8 @@ func (g *group) recover(stored *wal.Group) {
 			return nil
 		}
 		return failure
-	}, func(time.Duration) {
-		g.loading = false
+	}, func(now time.Duration) {
+		g.busy, g.changedAt = "", now
 		g.lost = g.lost || !errors.Is(failure, fs.ErrNotExist)
 		switch {
 		case c.ID == 0:
@@ -141,7 +146,7 @@ func (g *group) seat(c bootstrap) *member {
 	g.member = &member{
 		group: g, id: c.ID, roster: c.Roster, firstRoster: c.Roster, storage: &storage{node: g.node, base: c.Base},
 		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
-		last: c.Base, handed: c.Base, saved: c.Base.Index,
+		last: c.Base, outline: outlineAt(c.Base), handed: c.Base, saved: c.Base.Index,
 	}
 	g.known, g.claim, g.lost = c.Roster, 0, true
 	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
@@ -155,6 +160,10 @@ func (g *group) vacate(why string) {
 		g.member.stop()
 	}
 	g.member, g.condition, g.askAt = nil, Condition{}, 0
+	for node, h := range g.answers {
+		h.differs, h.contained = false, false
+		g.answers[node] = h
+	}
 	g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Roster: g.known})}, func(time.Duration, []wal.Entry) {})
 	g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
 }

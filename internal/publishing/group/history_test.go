@@ -144,8 +144,11 @@ func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 		w.termBegun = true
 	}
 	h := w.history
+	past := w.Chain
 	w.Chain = xxh3.HashSeed(entry, w.Chain+version)
-	if w.Count++; w.Count > uint64(len(h.steps)) {
+	if w.Count++; h.rescues != nil {
+		h.rescues.applied(w, entry, past)
+	} else if w.Count > uint64(len(h.steps)) {
 		h.steps = append(h.steps, step{w.Chain, h.now})
 		h.first(entry, version, err)
 	} else if h.steps[w.Count-1].chain != w.Chain {

@@ -32,6 +32,8 @@ type member struct {
 	hard     wal.State
 	last     position
 	unsynced int
+	// outline is of the log up to last.
+	outline outline
 	// generation counts restarts, of which only the last takes effect.
 	generation int
 	// reloading says that the machine is being taken back to the checkpoint. Raft must not
@@ -55,6 +57,10 @@ type member struct {
 	admitted bool
 	floor    position
 
+	// ledAt is the last tick at which it knew of a leader, or zero.
+	ledAt time.Duration
+
+	proof
 	election
 	confirmations
 	leadership *leadership // nil unless it leads
@@ -103,6 +109,7 @@ func (m *member) start(now time.Duration) {
 	})
 	m.node.fail(err)
 	m.resetElection(now)
+	m.changedAt = now
 	m.drive(now)
 }
 
@@ -112,6 +119,7 @@ func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
 		w.Group, w.State = m.number, m.hard
 		for _, e := range w.Entries {
 			m.last = position{e.GetTerm(), e.GetIndex()}
+			m.outline.add(m.last, e.GetType(), len(e.Data), e.GetData)
 			m.notePending(e)
 		}
 	}
@@ -156,6 +164,11 @@ func (m *member) latestRoster() roster {
 	return m.roster
 }
 
+// working reports whether the member's group has lately had a leader that could acknowledge publishes.
+func (m *member) working(now time.Duration) bool {
+	return m.admitted && m.roster.voters() > 1 && (m.leader != raft.None || m.ledAt > 0 && now-m.ledAt < absence)
+}
+
 func (m *member) tick(now time.Duration) {
 	if m.raft == nil {
 		return
@@ -164,6 +177,9 @@ func (m *member) tick(now time.Duration) {
 	m.releaseEntries()
 	if !m.admitted {
 		return
+	}
+	if m.leader != raft.None {
+		m.ledAt, m.changedAt = now, now
 	}
 	if m.leadership != nil && m.mustStepDown(now) {
 		m.stepDown(now)

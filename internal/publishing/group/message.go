@@ -32,13 +32,20 @@ type question struct {
 	// is still Seen. The condition makes a late or repeated claim harmless.
 	Claim uint64
 	Seen  roster
+	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
+	Log     *excerpt `json:",omitempty"`
+	Subject subject  `json:",omitzero"`
+	// Busy makes this the reply of a node that is running, but cannot answer yet.
+	// An earlier release would take an answer with nothing in it for an empty folder's.
+	Busy bool `json:",omitempty"`
 	// Fitness is the asker's account of itself, if that is new. It rides on a question
 	// and not on an answer, so that it reaches a node whose own messages do not get out.
 	Fitness *fitness.Report `json:",omitempty"`
 }
 
 type answer struct {
-	Start uint64
+	// Start is the question's, and Run names the run of the node that answers.
+	Start, Run uint64
 	// Roster is the newest that the node knows to be committed.
 	Roster roster
 	// ID is zero if the node has no member. Lost then says that it once had one.
@@ -47,6 +54,13 @@ type answer struct {
 	Term uint64
 	// Last includes entries that are not yet durable.
 	Last position
+	// Log describes the member's log, and Verdict is on the asker's. An earlier release gives neither.
+	Log     *excerpt `json:",omitempty"`
+	Verdict *verdict `json:",omitempty"`
+	// Leading says that the member leads in Term. Working and Eligible are what its methods of
+	// those names report, and Differing counts the nodes that are up and of another history.
+	Leading, Working, Eligible bool `json:",omitempty"`
+	Differing                  int  `json:",omitempty"`
 	// Pending are the rosters in the log that have not been applied.
 	Pending []roster
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.

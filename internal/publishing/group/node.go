@@ -18,10 +18,9 @@ const maxQueuedWrites = 1 << 16
 type Node struct {
 	options Options
 	// start names this run of the node.
-	start    uint64
-	openedAt time.Duration
-	groups   []*group
-	log      *wal.Log
+	start  uint64
+	groups []*group
+	log    *wal.Log
 	// queued goes to disk, under one fsync, when the frame being written is done.
 	queued  []queuedWrite
 	writing bool
@@ -52,7 +51,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	if contents.Damage != nil {
 		options.Log.Error("the log is damaged and was set aside; this node will rejoin its groups from the others", "error", contents.Damage)
 	}
-	n := &Node{options: options, start: options.Random.Uint64(), openedAt: now, log: log}
+	n := &Node{options: options, start: options.Random.Uint64(), log: log}
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
 	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull}
 	if contents.NearlyFull {
@@ -61,7 +60,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	for number, machine := range options.Machines {
 		g := &group{
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
-			answers: map[string]heard{}, lost: contents.SetAside,
+			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, lost: contents.SetAside,
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
@@ -106,13 +105,17 @@ func (n *Node) Receive(now time.Duration, from string, message Message) {
 		return
 	}
 	switch g := n.groups[message.Group]; {
-	case g.loading:
+	case message.question != nil && message.question.Busy:
+		g.busyAt[from], g.changedAt = now, now
+	case g.busy != "" && message.question != nil:
+		n.send(from, Message{Group: g.number, question: &question{Start: n.start, Busy: true}})
+	case g.busy != "":
 	case message.question != nil:
 		g.answerQuestion(now, from, message.question)
 	case message.answer != nil:
 		g.takeAnswer(now, from, message.answer)
-	case g.member != nil && message.era == g.member.roster.Era:
-		g.member.receive(now, from, message.raft)
+	case g.member != nil:
+		g.member.receive(now, from, message)
 	}
 }
 

@@ -11,7 +11,9 @@
 //   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
 //     until others have told it what it may have forgotten.
 //   - seats.go: a member that has lost entries gives its seat to a new id.
-//   - override.go: an operator's word to go on without some members is recorded in the log.
+//   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
+//   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
+//   - aside.go: a member that was left out keeps its rows.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
@@ -74,7 +76,12 @@ type Options struct {
 	// OverrideEntry returns an entry that tells a machine of an override. Each must differ from the last.
 	OverrideEntry func(group int) []byte
 	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
+	// No two may be alike, in any history of the group.
 	TermEntry func() []byte
+	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
+	SetAside func(now time.Duration, aside Aside) error
+	// Wall reads the wall clock. No promise rests on it.
+	Wall func() time.Time
 }
 
 // World is everything that takes time. Send and Go never block.

@@ -1,63 +1,233 @@
 package group
 
+// An override has a group go on from one member's log, in a new era of its roster.
+//
+// Without a leader, every node that is up works out from the same answers which member that is, and waits while it
+// cannot tell. That member logs, in one write, a roster in which it is the only voter, and Options.OverrideEntry.
+// The ids of the members that it has not heard leave the roster, so those can never vote or lead again.
+//
+// The others may only be cut off from it. So a lone voter acknowledges nothing, a member whose group is
+// working takes no notice of it, and that group's leader answers with a later era, to which the lone voter gives way.
+
 import (
-	"bytes"
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
-// An override may lose entries whose effects have left the group, so the machine must hear of
-// it, through the log. A member that goes on alone writes Options.OverrideEntry itself. Otherwise the
-// member that was overridden may not be the one that leads next. So it carries the entry in its
-// answers, until a leader answers that the entry is committed. One that is recorded twice costs only time.
-
-// RecordOverride has an override recorded in a group's log, by whichever member leads now or next.
-func (n *Node) RecordOverride(group int) {
-	if g := n.groups[group]; g.override == nil {
-		g.override = n.options.OverrideEntry(group)
-	}
+// Plan is what a node would do about an override of one group. If it is zero, there is nothing for it to do.
+type Plan struct {
+	// Action is what it would do now, and Waiting why it cannot tell yet.
+	Action, Waiting string
+	// Leading says that the node leads the group, so that its log stands.
+	Leading bool
 }
 
-// recordOverrides proposes the entries that the leader's own node and the others carry.
-func (m *member) recordOverrides(now time.Duration) {
-	if !m.established() {
+// PlanOverride changes nothing. reached names the nodes that have answered the operator: this node must have heard them too.
+func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Plan {
+	g := n.groups[group]
+	m := g.member
+	switch {
+	case g.busy != "":
+		return Plan{Waiting: g.busy}
+	case n.err != nil || m == nil || !m.eligible():
+		return Plan{}
+	case m.leadership != nil:
+		return m.planAsLeader(now)
+	case m.leader != 0:
+		return Plan{}
+	case m.raft == nil:
+		return Plan{Waiting: "it is writing to its disk, or loading from it"}
+	}
+	for _, node := range n.options.Nodes {
+		if at, said := g.busyAt[node]; said && now-at < absence {
+			return Plan{Waiting: fmt.Sprintf("%s is still loading or saving its rows", node)}
+		}
+		if node != g.name() && slices.Contains(reached, node) && !g.up(now, node) {
+			return Plan{Waiting: fmt.Sprintf("%s is running, but does not answer this node: mend the network between them, or stop one", node)}
+		}
+		if g.up(now, node) && g.answers[node].Working {
+			return Plan{Waiting: fmt.Sprintf("%s has a leader, or has only just lost it", node)}
+		}
+	}
+	if now-g.changedAt < absence {
+		return Plan{Waiting: "the members that are up may yet elect a leader"}
+	}
+	if better := m.betterSurvivor(now); better != "" {
+		return Plan{Waiting: fmt.Sprintf("%s has the better log, and is the one to go on", better)}
+	}
+	action := fmt.Sprintf("goes on from its own log, which ends at entry %d", m.last.Index)
+	if kept := m.companions(now); len(kept) > 0 {
+		return Plan{Action: fmt.Sprintf("%s, with %s", action, list(kept))}
+	}
+	return Plan{Action: action + "; the other seats start empty"}
+}
+
+func (m *member) planAsLeader(now time.Duration) Plan {
+	plan := Plan{Leading: true}
+	switch outsiders := m.outsiders(now); {
+	case m.override != nil || m.latestRoster().Era != m.roster.Era:
+		plan.Waiting = "an override is on its way into its log"
+	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
+	case m.roster.voters() < 2: // the era of a lone voter is an override's already
+	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
+		plan.Waiting = "its leader is new, or its roster is changing"
+	case len(outsiders) == 0:
+		plan.Action = "goes on from its own log, whose roster replaces a later one of another history"
+	default:
+		plan.Action = fmt.Sprintf("goes on from its own log; %s will set aside a log that differs, and rejoin", list(outsiders))
+	}
+	return plan
+}
+
+// Override does what PlanOverride says, and returns that. It returns "" if it did nothing.
+func (n *Node) Override(now time.Duration, group int, reached ...string) (outcome string) {
+	plan := n.PlanOverride(now, group, reached...)
+	if plan.Action == "" {
+		return ""
+	}
+	m := n.groups[group].member
+	if !plan.Leading {
+		m.goAlone(now)
+	} else if m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)) {
+		return ""
+	}
+	m.log.Warn("overridden by an operator", "outcome", plan.Action)
+	return plan.Action
+}
+
+// eligible reports whether the group could go on from this member's log.
+func (m *member) eligible() bool {
+	return m.handed.Index > 0 && m.known.has(m.id) && m.latestRoster().has(m.id)
+}
+
+// betterSurvivor names a node that is up with a better claim than this member's, if there is one.
+// Two members that agree outrank one that differs from both. Then the newest log counts, which has all that either has committed.
+func (m *member) betterSurvivor(now time.Duration) string {
+	differing := len(m.differing(now))
+	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
+		a := m.answers[node]
+		eligible := a.Eligible || a.Log == nil && m.known.has(a.ID)
+		if m.up(now, node) && eligible && cmp.Or(cmp.Compare(differing, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
+			return node
+		}
+	}
+	return ""
+}
+
+// companions names the members that can keep their data, because this member holds all that they have committed.
+func (m *member) companions(now time.Duration) (nodes []string) {
+	for _, s := range m.newestRoster().Seats {
+		if a := m.answers[s.Node]; m.up(now, s.Node) && s.ID != 0 && a.ID == s.ID && m.known.has(a.ID) && a.contained && !a.differs {
+			nodes = append(nodes, s.Node)
+		}
+	}
+	return nodes
+}
+
+func (m *member) newestRoster() roster {
+	if m.known.newerThan(m.latestRoster()) {
+		return m.known
+	}
+	return m.latestRoster()
+}
+
+// goAlone declares the member's whole log committed, and starts an era in which it is the only voter.
+func (m *member) goAlone(now time.Duration) {
+	next, kept := m.newestRoster(), m.companions(now)
+	next.Parent, next.Base = next.Era, m.hard.Commit
+	next.Era = m.nextEra(next.Era)
+	next.Generation++
+	term := m.hard.Term
+	for _, a := range m.answers {
+		term = max(term, a.Term)
+	}
+	for i, s := range next.Seats {
+		next.Seats[i].Voter = s.ID == m.id
+		if s.ID != m.id && !slices.Contains(kept, s.Node) {
+			next.Seats[i].ID = 0
+		}
+	}
+	data, err := proto.Marshal(next.asChange())
+	m.node.fail(err)
+	m.admitted, m.floor, m.changedAt = true, position{}, now
+	m.raiseTerm(term + 1)
+	m.hard.Commit = m.last.Index + 2
+	m.restart(&wal.Write{Entries: []*raftpb.Entry{
+		{Term: new(m.hard.Term), Index: new(m.hard.Commit - 1), Type: raftpb.EntryConfChange.Enum(), Data: data},
+		{Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryNormal.Enum(), Data: m.node.options.OverrideEntry(m.number)},
+	}})
+}
+
+// nextEra is above the given era and all that the node has heard of. The wall clock also puts it above those that
+// a restore has lost, which saves a second override if a member of one returns. Two that begin at once still differ.
+func (m *member) nextEra(era uint64) uint64 {
+	const randomBits = 24
+	for _, a := range m.answers {
+		era = max(era, a.Roster.Era)
+	}
+	era = max(era, uint64(max(m.node.options.Wall().Unix(), 0))<<randomBits)
+	return era + 1 + m.node.options.Random.Uint64N(1<<randomBits)
+}
+
+// outsiders names the nodes that are up with a member of another history, which no override has left out yet.
+func (m *member) outsiders(now time.Duration) []string {
+	return slices.DeleteFunc(m.differing(now), func(node string) bool {
+		return !m.answers[node].Eligible || m.answers[node].Roster.Era < m.roster.Era
+	})
+}
+
+// hearsOfLostRoster reports whether some node goes by a roster that a leader's log lacks, and so cannot claim a seat from it.
+func (m *member) hearsOfLostRoster(now time.Duration) bool {
+	for node, a := range m.answers {
+		if latest := m.latestRoster(); m.up(now, node) && a.Roster != latest && !latest.newerThan(a.Roster) {
+			return true
+		}
+	}
+	return false
+}
+
+// overrule answers a lone voter's era with a later one, if this member's group is working.
+func (m *member) overrule(now time.Duration, a *answer) {
+	if a.Roster.Era <= m.roster.Era || a.Roster.voters() != 1 || m.leadership.leaseEnd <= now {
 		return
 	}
-	carried := [][]byte{m.override}
-	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
-		if m.up(now, node) {
-			carried = append(carried, m.answers[node].Override)
-		}
+	lone := a.Roster.Seats[slices.IndexFunc(a.Roster.Seats[:], func(s seat) bool { return s.Voter })].Node
+	leftOut := []string{lone}
+	if lone == m.name() || m.up(now, lone) && m.answers[lone].Roster.Era <= m.roster.Era {
+		leftOut = nil // it is back on a folder from before its override, which only others remember
 	}
-	r := m.leadership
-	for _, entry := range carried {
-		if entry == nil || m.leadership != r || containsEntry(r.overrides, entry) {
-			continue
-		}
-		index := m.last.Index + 1
-		if m.propose(now, entry, nil) != nil {
-			return // the next tick will try again
-		}
-		r.overrides, r.lastOverride = append(r.overrides, entry), index
-	}
-	m.forgetOverride(m.recordedOverrides())
-}
-
-// recordedOverrides lists the entries that the member has committed, if it leads.
-func (m *member) recordedOverrides() [][]byte {
-	if m.leadership == nil || m.hard.Commit < m.leadership.lastOverride {
-		return nil
-	}
-	return m.leadership.overrides
-}
-
-func (g *group) forgetOverride(recorded [][]byte) {
-	if containsEntry(recorded, g.override) {
-		g.override = nil
+	if m.beginEra(now, leftOut) {
+		m.log.Warn("overruling an override, since the group has been working all along", "node", lone)
 	}
 }
 
-func containsEntry(entries [][]byte, wanted []byte) bool {
-	return slices.ContainsFunc(entries, func(entry []byte) bool { return bytes.Equal(entry, wanted) })
+// without returns the next roster, in which some nodes' seats are empty.
+func (m *member) without(nodes []string) roster {
+	next := m.roster
+	next.Generation++
+	for i, s := range next.Seats {
+		if slices.Contains(nodes, s.Node) {
+			next.Seats[i] = seat{Node: s.Node}
+		}
+	}
+	return next
+}
+
+// beginEra has a leader propose a new era, without some nodes' members. It reports whether it could.
+func (m *member) beginEra(now time.Duration, nodes []string) bool {
+	next := m.without(nodes)
+	next.Parent, next.Base, next.Era = next.Era, 0, m.nextEra(next.Era)
+	if m.leadership == nil || m.changeRoster(next) != nil {
+		return false
+	}
+	m.drive(now)
+	return true
 }

@@ -76,6 +76,8 @@ func (m *machine) start() {
 			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)
 		},
 		TermEntry: func() []byte { return ledger.TermEntry(termIDs.Uint64()) },
+		SetAside:  p.setAside,
+		Wall:      m.wall,
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)

@@ -37,6 +37,8 @@ const (
 type heard struct {
 	*answer
 	at time.Duration
+	// contained says that this node's member holds all that the other has committed, and differs that they are of different histories.
+	contained, differs bool
 }
 
 // ask questions the other nodes. It goes on after admission, more slowly, because
@@ -51,8 +53,11 @@ func (g *group) ask(now time.Duration) {
 		g.askAt = now + askEagerly
 	}
 	q := &question{Start: g.node.start, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
-	// If no seated node answers, the group may have moved on to nodes not known here.
-	widely := !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
+	if m != nil {
+		q.Log, q.Subject = m.excerpt(), m.subject()
+	}
+	// If there is no leader, or no seated node answers, the group may have moved on to nodes not known here.
+	widely := m != nil && m.leader == 0 || !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
 	for _, node := range g.node.options.Nodes {
 		if node != g.name() && (widely || g.waiting != "" || g.known.seatOf(node) >= 0) {
 			g.node.send(node, Message{Group: g.number, question: g.node.withFitness(node, q)})
@@ -78,6 +83,9 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.Confirmed = q.Start, confirmed
+		if m := g.member; m != nil && q.Log != nil {
+			a.Verdict = m.verdictOn(q)
+		}
 		g.node.send(from, Message{Group: g.number, answer: a})
 	}
 	reply(now, false)
@@ -91,7 +99,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 }
 
 func (g *group) standing(now time.Duration) *answer {
-	a := &answer{Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
+	a := &answer{Run: g.node.start, Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
 	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
@@ -99,6 +107,8 @@ func (g *group) standing(now time.Duration) *answer {
 			a.Warm, a.Reach = g.condition.Warm, g.condition.Reach
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
+		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
+		a.Eligible, a.Differing = m.eligible(), len(g.differing(now))
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
@@ -114,31 +124,67 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	if last, ok := g.answers[from]; ok && a.OutvotedIn != 0 && a.OutvotedIn != last.OutvotedIn {
 		g.auditWanted = true // that node may have led, and fed its rows to the regions
 	}
-	g.answers[from] = heard{a, now}
-	g.learn(a.Roster)
+	if !g.up(now, from) {
+		g.changedAt = now
+	}
+	h := heard{answer: a, at: now}
+	if g.member != nil {
+		g.member.weigh(&h, g.answers[from])
+	}
+	g.answers[from] = h
+	if g.believes(now, h) {
+		g.learn(a.Roster)
+	}
 	g.forgetOverride(a.Recorded)
 	if g.member != nil {
 		g.member.judge(now)
 	}
-	if m := g.member; m != nil && a.Confirmed && a.Roster.has(m.id) && a.Roster.Era == g.known.Era {
+	if m := g.member; g.busy == "" && m != nil && a.Confirmed && m.vouchedBy(h) {
 		m.admit(a.Term, a.Last)
 	}
 	g.reconsider(now)
+	if m := g.member; g.busy == "" && m != nil {
+		m.takeProof(now, from, h)
+	}
+	if m := g.member; g.busy == "" && m != nil {
+		m.learnCommit(h)
+	}
 	if m := g.member; m != nil && m.established() {
+		m.overrule(now, a)
+	}
+	if m := g.member; m != nil && m.established() && !h.differs {
 		m.handOver(now, a)
 	}
 }
 
+// believes reports whether the roster in an answer may replace an older one.
+func (g *group) believes(now time.Duration, h heard) bool {
+	if m := g.member; m != nil && m.working(now) && !h.Working {
+		return false // nothing outranks a group that is working
+	}
+	return !h.differs || h.Roster.Era > g.known.Era // only an override settles which history stands
+}
+
+// vouchedBy reports whether a leader's answer is for this member's id and history.
+func (m *member) vouchedBy(h heard) bool {
+	return h.Roster.has(m.id) && m.known.has(m.id) && h.Roster.Era == m.known.Era && !h.differs && (h.Verdict == nil || h.Verdict.Holds)
+}
+
 // reconsider takes the next step toward a place in the group, and notes what it waits for.
 func (g *group) reconsider(now time.Duration) {
-	if m := g.member; m != nil && !g.known.has(m.id) {
-		g.vacate("its seat has gone to another")
+	if g.busy != "" {
+		return
 	}
 	var waiting string
+	switch m := g.member; {
+	case m == nil:
+	case !g.known.has(m.id) || m.roster.Era < g.known.Era && g.differsFromLeader(now):
+		waiting = m.leave(now)
+	default:
+		waiting = m.seekAdmission()
+	}
 	if g.member == nil {
 		waiting = g.seekSeat()
-	} else {
-		waiting = g.member.seekAdmission()
 	}
 	if waiting == "" || g.waiting == "" {
 		g.waitingSince, g.warned = now, false
@@ -158,8 +204,8 @@ type survey struct {
 	term  uint64
 	floor position
 	// Of the other voters' nodes: those not heard from, those that have never had
-	// a member, and those that answered with the member that the roster names.
-	missing, blank, present []string
+	// a member, and those whose member is of another history.
+	missing, blank, differing []string
 }
 
 // survey covers every node that is a voter, or would be if a roster in anyone's log is committed.
@@ -188,8 +234,9 @@ func (g *group) survey(own *answer) (s survey) {
 		switch a, ok := g.answers[node]; {
 		case !ok:
 			s.missing = append(s.missing, node)
+		case a.differs:
+			s.differing = append(s.differing, node)
 		case slices.Contains(voters[node], a.ID):
-			s.present = append(s.present, node)
 			s.term = max(s.term, a.Term)
 			if a.Last.compare(s.floor) > 0 {
 				s.floor = a.Last
@@ -207,6 +254,8 @@ func (m *member) seekAdmission() (waiting string) {
 	}
 	s := m.survey(m.standing(0))
 	switch {
+	case len(s.differing) > 0:
+		return differsFrom(s.differing)
 	case m.disputed() != "":
 		return fmt.Sprintf("%s placed the group on other nodes: list origin.nodes in the same order everywhere, and start from empty folders", m.disputed())
 	case len(s.missing) > 0 && m.admitted:
@@ -224,7 +273,7 @@ func (m *member) seekAdmission() (waiting string) {
 // disputed names a node that founded the group with a different roster.
 func (g *group) disputed() (node string) {
 	for name, a := range g.answers {
-		if a.Roster != g.known && !g.known.newerThan(a.Roster) {
+		if a.Roster != g.known && a.Roster.Generation == 1 && g.known.Generation == 1 {
 			node = min(cmp.Or(node, name), name)
 		}
 	}

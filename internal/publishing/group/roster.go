@@ -33,9 +33,11 @@ type seat struct {
 // roster says who is in a group. It changes through the group's log, one voter
 // at a time. The first seat leads whenever it can.
 type roster struct {
-	// Era rises when an operator has one member go on alone. Members of different
-	// eras ignore each other's Raft messages.
+	// Era rises with each override; see override.go. The ids that it leaves out are never heard again.
 	Era uint64
+	// Parent is the era before. Base is how much of the log was known to be committed
+	// when a member began this era alone, and zero if a working group began it.
+	Parent, Base uint64 `json:",omitempty"`
 	// Generation counts changes, from 1 at the founding. Zero means no roster.
 	Generation uint64
 	Seats      [seats]seat
@@ -102,16 +104,16 @@ func (r roster) confState() *raftpb.ConfState {
 	return state
 }
 
-// changesTo lists what Raft must be told to get from r to next. Additions come
-// first, so that there is always a voter.
+// changesTo lists what Raft must be told to get from r to next. New voters come
+// first, so that there is always one.
 func (r roster) changesTo(next roster) (changes []*raftpb.ConfChange) {
 	for _, s := range next.Seats {
-		if old, _ := r.find(s.ID); s.ID != 0 && old != s {
-			kind := raftpb.ConfChangeAddLearnerNode
-			if s.Voter {
-				kind = raftpb.ConfChangeAddNode
-			}
-			changes = append(changes, &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(s.ID)})
+		switch old, _ := r.find(s.ID); {
+		case s.ID == 0 || old == s:
+		case s.Voter:
+			changes = slices.Insert(changes, 0, &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(s.ID)})
+		default:
+			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(s.ID)})
 		}
 	}
 	for _, s := range r.Seats {

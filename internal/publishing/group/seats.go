@@ -5,11 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
 // seekSeat is for a node without a member. An empty folder alone founds nothing: an operator must have
@@ -93,8 +88,9 @@ func (m *member) promote() {
 	}
 }
 
-func (m *member) reseat(number int, s seat) error {
-	next := m.roster.with(number, s)
+func (m *member) reseat(number int, s seat) error { return m.changeRoster(m.roster.with(number, s)) }
+
+func (m *member) changeRoster(next roster) error {
 	if next.voters() < min(2, m.roster.voters()) {
 		return errors.New("it would be left with one voter: wait until its learner has caught up")
 	}
@@ -134,77 +130,4 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 	}
 	m.drive(now)
 	return fmt.Errorf("%w: the change is not yet committed", ErrBusy)
-}
-
-// Override has a group that is without a leader go on with the nodes that are up,
-// at the risk of losing what only the others hold. It says what this node did.
-// Give it to all nodes that are up.
-func (n *Node) Override(now time.Duration, group int) (outcome string) {
-	g := n.groups[group]
-	m := g.member
-	if n.err != nil || m == nil || m.raft == nil || m.leader != 0 || !m.latestRoster().has(m.id) {
-		return ""
-	}
-	if now-n.openedAt < absence {
-		return "" // it cannot yet tell who is up
-	}
-	for node := range g.answers {
-		if !g.up(now, node) {
-			delete(g.answers, node)
-		}
-	}
-	s := g.survey(g.standing(now))
-	self, _ := g.known.find(m.id)
-	switch {
-	case self.Voter && len(s.present) > 0:
-		if m.admitted && m.last.compare(m.floor) >= 0 || len(s.missing) == 0 {
-			return ""
-		}
-		m.admit(s.term, s.floor)
-		n.RecordOverride(group)
-		outcome = fmt.Sprintf("goes on without word from %s", list(s.missing))
-	case len(s.present) > 1 || m.handed.Index == 0 || !m.bestSurvivor():
-		return ""
-	default:
-		m.goAlone(s.term)
-		outcome = fmt.Sprintf("goes on from its own log, which ends at entry %d; the other seats start empty", m.last.Index-2)
-	}
-	g.log.Warn("overridden by an operator", "outcome", outcome)
-	return outcome
-}
-
-// bestSurvivor reports whether this member has the best log of those that answer.
-func (m *member) bestSurvivor() bool {
-	for node, a := range m.answers {
-		if order := a.Last.compare(m.last); m.known.has(a.ID) && (order > 0 || order == 0 && node < m.name()) {
-			return false
-		}
-	}
-	return true
-}
-
-// goAlone declares the member's whole log committed, and starts an era in which it is the only voter.
-func (m *member) goAlone(term uint64) {
-	next := m.latestRoster()
-	if m.known.newerThan(next) {
-		next = m.known
-	}
-	// If both sides of a cut are overridden, their eras must still differ.
-	next.Era += 1 + m.node.options.Random.Uint64N(1<<32)
-	next.Generation++
-	for i, s := range next.Seats {
-		next.Seats[i] = (seat{Node: s.Node})
-		if s.ID == m.id {
-			next.Seats[i] = seat{Node: s.Node, ID: m.id, Voter: true}
-		}
-	}
-	data, err := proto.Marshal(next.asChange())
-	m.node.fail(err)
-	m.admitted, m.floor = true, position{}
-	m.raiseTerm(max(term, m.hard.Term) + 1)
-	m.hard.Commit = m.last.Index + 2
-	m.restart(&wal.Write{Entries: []*raftpb.Entry{
-		{Term: new(m.hard.Term), Index: new(m.hard.Commit - 1), Type: raftpb.EntryConfChange.Enum(), Data: data},
-		{Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryNormal.Enum(), Data: m.node.options.OverrideEntry(m.number)},
-	}})
 }

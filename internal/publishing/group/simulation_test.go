@@ -30,11 +30,7 @@ var (
 )
 
 func seededWorld(seed uint64) *world {
-	w := newWorld(seed, []int{3, 3, 4, 5}[seed%4], 1+int(seed/4%2))
-	if *replay != 0 {
-		w.trace = os.Stdout
-	}
-	return w
+	return newWorld(seed, []int{3, 3, 4, 5}[seed%4], 1+int(seed/4%2))
 }
 
 // begin starts the machines and the trainers.
@@ -123,6 +119,14 @@ func (w *world) converge() {
 }
 
 func TestFaults(t *testing.T) {
+	playSeeds(t, func(seed uint64) (*world, func()) {
+		w := seededWorld(seed)
+		return w, w.chaos
+	})
+}
+
+// playSeeds plays a scenario on the seeds that the flags name, and logs what happened in all of them.
+func playSeeds(t *testing.T, prepare func(seed uint64) (w *world, scenario func())) {
 	first, count := *from, *seeds
 	if *replay != 0 {
 		first, count = *replay, 1
@@ -134,8 +138,11 @@ func TestFaults(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				w := seededWorld(first + i)
-				if err := w.play(w.chaos); err != nil {
+				w, scenario := prepare(first + i)
+				if *replay != 0 {
+					w.trace = os.Stdout
+				}
+				if err := w.play(scenario); err != nil {
 					t.Errorf("seed %d: %v", first+i, err)
 				}
 				mu.Lock()

@@ -42,11 +42,11 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
 	m.stop()
 	m.saving = true
-	era := m.roster.Era
+	own := m.excerpt()
 	var header imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
-		err = m.download(from, offered, era)
+		err = m.download(from, offered, own)
 		if errors.Is(err, errFetch) {
 			failure, err = err, nil
 		} else if err == nil {
@@ -71,7 +71,7 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 }
 
 // download runs on the machine's lane.
-func (m *member) download(from string, offered, era uint64) error {
+func (m *member) download(from string, offered uint64, own *excerpt) error {
 	stream, err := m.node.options.World.Fetch(from, m.number)
 	if err != nil {
 		return fmt.Errorf("%w from %s: %w", errFetch, from, err)
@@ -84,7 +84,7 @@ func (m *member) download(from string, offered, era uint64) error {
 		if err != nil {
 			return err
 		}
-		if header.At.Index < offered || header.Roster.Era != era || !header.Roster.has(m.id) {
+		if holds, _ := header.outline().judge(own); header.At.Index < offered || !holds || !header.Roster.has(m.id) {
 			return errors.New("the snapshot is not the one that was offered")
 		}
 		header.Member, header.CopiedFrom = m.id, from

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -30,18 +31,25 @@ type Status struct {
 	Divergence string
 }
 
+// Seats reports whether a node has a seat, as a voter or as a learner.
+func (s Status) Seats(node string) bool {
+	return slices.Contains(s.Members, node) || slices.Contains(s.Members, node+learnerSuffix)
+}
+
+const learnerSuffix = " (learner)"
+
 // Status describes every group.
 func (n *Node) Status(now time.Duration) []Status {
 	all := make([]Status, len(n.groups))
 	for i, g := range n.groups {
 		s := Status{Group: i, Seated: g.known.seatOf(g.name()) >= 0, Members: g.known.describe(), Voters: g.known.voters(), Waiting: g.waiting}
 		s.Outvoted, s.Disputed, s.Divergence = g.outvoted+g.reloads, g.disagreeing != nil, g.divergence(now)
-		if g.loading {
-			s.Waiting = "it is loading its checkpoint"
+		if g.busy != "" {
+			s.Waiting = g.busy
 		}
 		if m := g.member; m != nil {
 			self, _ := m.roster.find(m.id)
-			s.Voting, s.Leading = m.admitted && self.Voter, m.leadership != nil
+			s.Voting, s.Leading = m.admitted && self.Voter && !g.differsFromLeader(now), m.leadership != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			if m.leader != 0 && !s.Leading {
 				s.Follows, _ = m.nodeOf(m.leader)
@@ -89,6 +97,8 @@ func (m *member) hindrance(now time.Duration) string {
 		return "the group has one voter, and takes no publishes until a second has caught up"
 	case m.leader != 0:
 		return ""
+	case len(m.differing(now)) > 0:
+		return differsFrom(m.differing(now))
 	case len(down) > 0:
 		return fmt.Sprintf("there is no leader, and no answer from %s: start what is down, or if it is gone for good see `freshet override`", list(down))
 	case able < 2:
@@ -103,7 +113,7 @@ func (r roster) describe() (members []string) {
 		case s.Voter:
 			members = append(members, s.Node)
 		case s.Node != "":
-			members = append(members, s.Node+" (learner)")
+			members = append(members, s.Node+learnerSuffix)
 		}
 	}
 	return members

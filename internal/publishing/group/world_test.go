@@ -35,6 +35,8 @@ type world struct {
 
 	histories []*history
 	trainers  []*trainer
+	// rescues, unless nil, does the checking in place of histories.
+	rescues *rescues
 	// wounded is the one machine whose disk has failed it, until its groups are whole again.
 	wounded *machine
 	calm    bool // no more faults

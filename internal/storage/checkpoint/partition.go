@@ -28,6 +28,11 @@ func label(owner disk.Identity, id clusterid.ID, p partition.ID) string {
 	return text + ", cluster " + string(id)
 }
 
+// WritePartition writes what ReadPartition reads.
+func WritePartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p partition.ID, save func(io.Writer) error) error {
+	return Write(folder, fileName(p), label(owner, id, p), save)
+}
+
 // ReadPartition is Read for the file of one partition in a relay's or host's folder.
 func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p partition.ID, load func(io.Reader) error) error {
 	readAs := func(id clusterid.ID, load func(io.Reader) error) error {

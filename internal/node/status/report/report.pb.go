@@ -820,7 +820,9 @@ type Group struct {
 	// The node that this member follows, if any.
 	Follows string `protobuf:"bytes,30,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The relays that this leader does not feed, because they hold publishes that it has lost.
-	RelaysAhead   []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
+	RelaysAhead []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
+	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
+	SetAside      []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *Group) GetFollows() string {
 func (x *Group) GetRelaysAhead() []string {
 	if x != nil {
 		return x.RelaysAhead
+	}
+	return nil
+}
+
+func (x *Group) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -1677,7 +1686,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x9e\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xbb\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1690,7 +1699,8 @@ const file_report_proto_rawDesc = "" +
 	"divergence\x18\b \x01(\tR\n" +
 	"divergence\x12\x18\n" +
 	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
-	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\"\xbe\x01\n" +
+	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12\x1b\n" +
+	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xbe\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +

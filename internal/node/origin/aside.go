@@ -1,0 +1,135 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// The rows of a member that was given up are kept in a folder inside the node's own. It has the format of
+// a relay's, so that `freshet salvage` can read it. Its name is a prefix, the group, and the time.
+const (
+	leftOutPrefix  = "aside-group-"
+	outvotedPrefix = "outvoted-group-"
+)
+
+func prefixOf(kind string, group int) string { return fmt.Sprintf("%s%d-", kind, group) }
+
+// asides is the folders of rows that a node has set aside.
+type asides struct {
+	// path and folder are the node's data folder.
+	path   string
+	folder disk.FS
+	owner  disk.Identity
+
+	// failures has, by name, the error of each folder's last merge.
+	failures sync.Map
+}
+
+func (a *asides) failure(name string) error {
+	found, _ := a.failures.Load(name)
+	err, _ := found.(error)
+	return err
+}
+
+func (a *asides) setFailure(name string, err error) { a.failures.Store(name, err) }
+
+// list returns the names of the finished folders that begin with a prefix.
+func (a *asides) list(prefix string) (found []string) {
+	names, _ := a.folder.List() // a folder that cannot be read stops the node at its next write
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && !strings.HasSuffix(name, disk.Unfinished) {
+			found = append(found, name)
+		}
+	}
+	return found
+}
+
+// remove first renames a folder, so that a crash cannot leave a part that passes for the whole.
+func (a *asides) remove(name string) error {
+	if err := errors.Join(a.folder.Rename(name, name+disk.Unfinished), a.folder.SyncFolder()); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(a.path, name+disk.Unfinished))
+}
+
+// removeUnfinished frees the space of what a crash cut short. A member that was being set aside still has its own files.
+func (a *asides) removeUnfinished() error {
+	names, err := a.folder.List()
+	for _, name := range names {
+		if strings.HasSuffix(name, disk.Unfinished) && (strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix)) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(a.path, name)))
+		}
+	}
+	return err
+}
+
+// setAside is group.Options.SetAside.
+func (o *origin) setAside(now time.Duration, aside group.Aside) error {
+	prefix := prefixOf(leftOutPrefix, aside.Group)
+	var replaced []string
+	if aside.Outvoted {
+		// A machine that keeps going wrong must not fill its disk.
+		prefix = prefixOf(outvotedPrefix, aside.Group)
+		replaced = o.asides.list(prefix)
+	}
+	name := prefix + time.Now().UTC().Format("20060102T150405.000")
+	unfinished := filepath.Join(o.asides.path, name+disk.Unfinished)
+	if err := o.writeAside(now, aside, unfinished); err != nil {
+		return errors.Join(err, os.RemoveAll(unfinished))
+	}
+	if err := errors.Join(o.asides.folder.Rename(name+disk.Unfinished, name), o.asides.folder.SyncFolder()); err != nil {
+		return err
+	}
+	o.log.Warn("set rows aside", "group", aside.Group, "folder", name)
+	var err error
+	for _, earlier := range replaced {
+		err = errors.Join(err, o.asides.remove(earlier))
+	}
+	return err
+}
+
+func (o *origin) writeAside(now time.Duration, aside group.Aside, path string) error {
+	folder, err := disk.OS(path)
+	if err != nil {
+		return err
+	}
+	if err := disk.Sign(folder, o.asides.owner); err != nil {
+		return err
+	}
+	id := o.cluster.ID()
+	if err := disk.WriteClusterID(folder, id); err != nil {
+		return err
+	}
+	return o.ledgers[aside.Group].SetAside(now, aside.Entries, func(p partition.ID, image func(io.Writer) error) error {
+		return checkpoint.WritePartition(folder, o.asides.owner, id, p, image)
+	})
+}
+
+// describe says, for status, where a group's folders are and what to do about each.
+func (a *asides) describe(group int) (folders []string) {
+	for _, name := range a.list(prefixOf(leftOutPrefix, group)) {
+		state := "it is merging them into the group"
+		if failure := a.failure(name); errors.Is(failure, errUnmerged) {
+			state = fmt.Sprintf("%v. To choose, give that folder to `freshet salvage` and import the result. Then delete it", failure)
+		} else if failure != nil {
+			state = fmt.Sprintf("it will try again to merge them: %v", failure)
+		}
+		folders = append(folders, fmt.Sprintf("has set aside rows that the group may lack, in %s: %s", filepath.Join(a.path, name), state))
+	}
+	for _, name := range a.list(prefixOf(outvotedPrefix, group)) {
+		folders = append(folders, fmt.Sprintf("has kept the rows that were outvoted, in %s: "+
+			"delete that folder, unless you doubt the other two members: `freshet salvage` reads it", filepath.Join(a.path, name)))
+	}
+	return folders
+}

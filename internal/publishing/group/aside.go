@@ -1,0 +1,94 @@
+package group
+
+// A member that gives up its seat may hold the last copy of some publishes: those that an override went on
+// without. So unless it has proof that the group has them, it first has its rows set aside, with all of its log
+// applied. The entries that it does not know to be committed may have been acknowledged too.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+// Aside is a member's state, which is about to be given up.
+type Aside struct {
+	Group int
+	// Entries follow those that the machine has applied.
+	Entries [][]byte
+	// Outvoted says that the rows are thought to be wrong. Otherwise they are good, and the group may lack some.
+	Outvoted bool
+}
+
+// leave is for a member that cannot go on under its id. It gives that up once it can tell what becomes of its rows.
+func (m *member) leave(now time.Duration) (waiting string) {
+	if m.admitted {
+		m.admitted = false
+		if m.raft != nil {
+			m.restart(nil)
+		}
+	}
+	const why = "its seat has gone to another"
+	if m.handed.Index <= founding.Index && m.last.Index <= founding.Index {
+		m.vacate(why)
+		return ""
+	}
+	answered := false
+	for _, s := range m.known.Seats {
+		h := m.answers[s.Node]
+		if !s.Voter || !m.seated(now, s.Node) {
+			continue
+		}
+		// After an override the voter's disk may be the only other one, so its word is not enough.
+		if m.heldBy(h.answer) && (m.overruled() || m.roster.Era == m.known.Era && h.Verdict.HoldsAll && !h.differs) {
+			m.vacate(why)
+			return ""
+		}
+		answered = answered || h.Log == nil || h.Verdict != nil && h.Verdict.Of == m.subject()
+	}
+	if !answered || m.saving {
+		return "the group has gone on without it, and it keeps its data until a member answers: start the other origin nodes"
+	}
+	m.setAside(why, false)
+	return ""
+}
+
+// overruled reports whether the member went on alone, and the group that it left was working, and has said so.
+func (m *member) overruled() bool {
+	own, known := m.roster, m.known
+	self, _ := own.find(m.id)
+	return self.Voter && own.voters() == 1 && !known.has(m.id) && known.Era > own.Era && known.Parent == own.Parent && known.Base == 0
+}
+
+// setAside gives up the member once its rows are safe. Until then its checkpoint and log stay as
+// they are, so after a crash it starts again. Its checkpoint must not be being replaced.
+func (m *member) setAside(why string, outvoted bool) {
+	m.log.Warn("setting this node's rows of the group aside", "reason", why)
+	m.stop()
+	m.generation++
+	m.saving, m.busy, m.admitted = true, "it is setting its rows aside", false
+	m.node.write(nil, func(time.Duration, []wal.Entry) {
+		aside := Aside{Group: m.number, Outvoted: outvoted}
+		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {
+			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 {
+				aside.Entries = append(aside.Entries, m.storage.entry(i).Data)
+			}
+		}
+		m.node.run(Lane(m.number), func(now time.Duration) error {
+			err := m.node.options.SetAside(now, aside)
+			if err != nil && outvoted {
+				// Two other members hold the group, and a restart would load these rows again.
+				m.log.Error("the outvoted rows could not be kept", "error", err)
+			} else if err != nil {
+				return fmt.Errorf("set the rows of group %d aside: %w", m.number, err)
+			}
+			return nil
+		}, func(time.Duration) {
+			m.saving, m.busy = false, ""
+			m.vacate(why)
+		})
+	})
+}

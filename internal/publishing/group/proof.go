@@ -1,0 +1,194 @@
+package group
+
+// Raft takes two entries with one index and term for the same, and a follower's committed entries for the
+// leader's. After a restore from a backup or an override neither need be so: a group then has two histories,
+// which use the same numbers. A member of the other history would acknowledge entries that it has never
+// been sent, lead with the wrong log, or have its own overwritten by a snapshot.
+//
+// So questions and answers carry an excerpt of each log's terms, with their random ids (terms.go), and:
+//
+//   - a member takes nothing from a leader until that leader, in that term, has said that it holds the member's
+//     committed entries, and that no terms clash. A leader's log only grows, so that stays true for the term.
+//   - two members that are known to be of different histories exchange no Raft message, and count as
+//     absent for each other. Each keeps its data, until an override says which history stands.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxHeld bounds the messages of a leader that wait for its verdict.
+const maxHeld = 4
+
+// subject names the state of a member's log on which a verdict was given.
+type subject struct {
+	ID, Term, Committed uint64
+	Last                position
+}
+
+// verdict is what outline.judge found of the asker's log.
+type verdict struct {
+	Of           subject
+	Holds, Clash bool
+	// HoldsAll says that it also has the entries that the asker does not know to be committed.
+	HoldsAll bool
+}
+
+// proof is which leader a member may follow.
+type proof struct {
+	provedBy leaderInTerm
+	// hasOwnTail says that the member then had entries which that leader lacked.
+	hasOwnTail bool
+	// held are messages of a leader whose verdict has not come, so that it need not send them again.
+	held    []heldMessage
+	proveAt time.Duration
+}
+
+type leaderInTerm struct {
+	node string
+	term uint64
+}
+
+type heldMessage struct {
+	from    string
+	message Message
+}
+
+func (m *member) subject() subject {
+	return subject{ID: m.id, Term: m.hard.Term, Committed: m.claimedCommit(), Last: m.last}
+}
+
+// claimedCommit is how much of its log the member asks others to hold. One that went on alone and was
+// overruled has acknowledged nothing since, so what it then declared to be committed does not count.
+func (m *member) claimedCommit() uint64 {
+	if m.overruled() {
+		return m.roster.Base
+	}
+	return m.hard.Commit
+}
+
+func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.claimedCommit()) }
+
+func (m *member) verdictOn(q *question) *verdict {
+	v := &verdict{Of: q.Subject}
+	v.Holds, v.Clash = m.outline.judge(q.Log)
+	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
+	return v
+}
+
+// weigh notes what an answer shows about the two logs, given the one before it.
+func (m *member) weigh(h *heard, earlier heard) {
+	if h.Log == nil {
+		return
+	}
+	holdsTheirs, clash := m.outline.judge(h.Log)
+	h.contained = holdsTheirs && !clash
+	// A leader has all that was committed by its term. Otherwise one of the two has all that the other has committed.
+	h.differs = clash || !holdsTheirs && m.leadership != nil && m.hard.Term >= h.Term
+	holdsOurs := true
+	if v := h.Verdict; v != nil && v.Of.ID == m.id {
+		holdsOurs = v.Holds
+		h.differs = h.differs || v.Clash || !v.Holds && (!holdsTheirs || h.Leading && h.Term >= v.Of.Term)
+	}
+	// What a leader's log has shown stays true when it has stepped down.
+	if earlier.differs && earlier.Run == h.Run && earlier.ID == h.ID && !(holdsOurs && holdsTheirs) {
+		h.differs = true
+	}
+}
+
+// heldBy reports whether an answer shows that its node has the member's committed entries, as they are now.
+func (m *member) heldBy(a *answer) bool {
+	v, own := a.Verdict, m.subject()
+	return v != nil && v.Holds && v.Of.ID == own.ID && v.Of.Committed == own.Committed && v.Of.Last == own.Last
+}
+
+// takeProof lets the member follow a leader that has vouched for its log.
+func (m *member) takeProof(now time.Duration, from string, h heard) {
+	earlierRelease := h.ID != 0 && h.Log == nil // it cannot judge, and only an upgrade runs two releases
+	if !earlierRelease && !(h.Leading && m.heldBy(h.answer) && !h.differs) || h.Term < m.hard.Term {
+		return
+	}
+	if earlierRelease && !slices.ContainsFunc(m.held, func(held heldMessage) bool { return held.from == from }) {
+		return // its answer does not say whether it leads
+	}
+	m.provedBy, m.hasOwnTail = leaderInTerm{from, h.Term}, !earlierRelease && !h.Verdict.HoldsAll
+	held := m.held
+	m.held = nil
+	for _, waiting := range held {
+		if waiting.from == from && waiting.message.raft.GetTerm() == h.Term {
+			m.receive(now, from, waiting.message)
+		}
+	}
+}
+
+// mayHear reports whether a Raft message is of the member's history.
+func (m *member) mayHear(now time.Duration, from string, message Message) bool {
+	r := message.raft
+	switch {
+	case m.answers[from].differs:
+		return false
+	case message.era < m.known.Era && !m.known.has(r.GetFrom()):
+		return false // an override has left the sender out
+	case message.era > max(m.known.Era, m.latestRoster().Era):
+		m.askSoon(now)
+		return false
+	}
+	switch r.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow, raftpb.MsgReadIndexResp:
+	default:
+		return true
+	}
+	sender := leaderInTerm{from, r.GetTerm()}
+	if sender.term >= m.hard.Term && m.last.Index <= founding.Index {
+		m.provedBy = sender // every history begins alike
+	}
+	if sender == m.provedBy || sender.term < m.hard.Term { // Raft refuses an earlier term by itself
+		return true
+	}
+	m.held = append(m.held[max(0, len(m.held)-maxHeld+1):], heldMessage{from, message})
+	m.askSoon(now)
+	return false
+}
+
+// askSoon sends the questions now, unless it has done so within a tick.
+func (m *member) askSoon(now time.Duration) {
+	if now >= m.proveAt {
+		m.proveAt, m.askAt = now+TickEvery, 0
+		m.ask(now)
+	}
+}
+
+// differing names the nodes that are up with a member of another history.
+func (g *group) differing(now time.Duration) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.answers)), func(node string) bool { return !g.up(now, node) || !g.answers[node].differs })
+}
+
+// differsFromLeader reports whether the group's leader is of another history.
+func (g *group) differsFromLeader(now time.Duration) bool {
+	return slices.ContainsFunc(g.differing(now), func(node string) bool { return g.answers[node].Leading && g.known.Era == g.answers[node].Roster.Era })
+}
+
+func differsFrom(nodes []string) string {
+	return fmt.Sprintf("its log differs from that of %s, as after a restore from a backup, so it keeps its data and stays out: "+
+		"restart the nodes on folders of one history, or see `freshet override`", list(nodes))
+}
+
+// learnCommit takes up another member's word that a change of roster is committed. Its leader may have
+// died before it told this member, which would then go on waiting for the votes of the old roster.
+func (m *member) learnCommit(h heard) {
+	if !h.contained || h.differs || m.raft == nil || m.leader != 0 || m.unsynced > 0 {
+		return
+	}
+	committed := h.Log.Committed
+	if slices.ContainsFunc(m.pending, func(p pendingRoster) bool { return m.hard.Commit < p.index && p.index <= committed }) {
+		if h.Term > m.hard.Term {
+			m.raiseTerm(h.Term) // leaders of earlier terms may lack those entries
+		}
+		m.hard.Commit = committed
+		m.restart(nil)
+	}
+}

@@ -1,0 +1,63 @@
+package group
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+)
+
+// An override may lose entries whose effects have left the group, so the machine must hear of it, through the log.
+// Where only the machine knows of the loss, the roster need not change. The node that took the operator's word
+// may not be the one that leads next, so it carries the entry in its answers, until a leader answers that the
+// entry is committed. One that is recorded twice costs only time.
+
+// RecordOverride has an override recorded in a group's log, by whichever member leads now or next.
+func (n *Node) RecordOverride(group int) {
+	if g := n.groups[group]; g.override == nil {
+		g.override = n.options.OverrideEntry(group)
+	}
+}
+
+// recordOverrides proposes the entries that the leader's own node and the others carry.
+func (m *member) recordOverrides(now time.Duration) {
+	if !m.established() {
+		return
+	}
+	carried := [][]byte{m.override}
+	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
+		if m.up(now, node) {
+			carried = append(carried, m.answers[node].Override)
+		}
+	}
+	r := m.leadership
+	for _, entry := range carried {
+		if entry == nil || m.leadership != r || containsEntry(r.overrides, entry) {
+			continue
+		}
+		index := m.last.Index + 1
+		if m.propose(now, entry, nil) != nil {
+			return // the next tick will try again
+		}
+		r.overrides, r.lastOverride = append(r.overrides, entry), index
+	}
+	m.forgetOverride(m.recordedOverrides())
+}
+
+// recordedOverrides lists the entries that the member has committed, if it leads.
+func (m *member) recordedOverrides() [][]byte {
+	if m.leadership == nil || m.hard.Commit < m.leadership.lastOverride {
+		return nil
+	}
+	return m.leadership.overrides
+}
+
+func (g *group) forgetOverride(recorded [][]byte) {
+	if containsEntry(recorded, g.override) {
+		g.override = nil
+	}
+}
+
+func containsEntry(entries [][]byte, wanted []byte) bool {
+	return slices.ContainsFunc(entries, func(entry []byte) bool { return bytes.Equal(entry, wanted) })
+}

@@ -1,0 +1,408 @@
+package group_test
+
+// These worlds lose and bring back any number of disks, restore the whole origin, and are overridden, beside the
+// usual faults. So a group may have several histories, and the checks of history_test.go give way to these:
+//
+//   - a publish is acknowledged only once it is on two disks;
+//   - an entry is only ever applied on top of one past;
+//   - an acknowledged row is in the end at the origin or set aside, unless an operator took away the last disk that held it;
+//   - one that no two histories have both written is at the origin, unless there have been several overrides.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// rescues is the record of a world with one group, whose histories may fork.
+type rescues struct {
+	*world
+	writes []*write
+	// pasts has the chain on top of which each write and each term's entry was first applied.
+	pasts map[string]uint64
+	// shelves has each machine's folders that are not in use.
+	shelves map[*machine][]*disk.Memory
+}
+
+// write is a publish of one row. No two have the same value, and a row has at most two.
+type write struct {
+	id           uint64
+	value, entry []byte
+	// later is the row's second write, and isSecond says that this is one.
+	later    *write
+	isSecond bool
+	// appliedOn has the machines that have applied it, whose logs may have been trimmed since.
+	appliedOn []*machine
+	// owed says that it was acknowledged, and that some disk in use held it after the last one was changed.
+	acknowledged, owed bool
+}
+
+func (r *rescues) applied(w *watcher, entry []byte, past uint64) {
+	i := slices.IndexFunc(r.writes, func(w *write) bool { return bytes.Equal(w.entry, entry) })
+	if i >= 0 {
+		r.writes[i].appliedOn = append(r.writes[i].appliedOn, w.process.machine)
+	} else if entry[0] != ledger.TermEntry(0)[0] {
+		return
+	}
+	if first, seen := r.pasts[string(entry)]; seen && first != past {
+		r.violate("%s applied entry %d on top of another history", w.process.name, w.Count)
+	}
+	r.pasts[string(entry)] = past
+}
+
+// publish goes on for ever. It sends each write once, to one node that claims to lead.
+func (r *rescues) publish() {
+	r.after(r.upTo(200*time.Millisecond), r.publish)
+	p := r.anyMachine().process
+	if r.calm || p == nil || len(p.node.Terms()) == 0 || r.now < p.pausedUntil {
+		return
+	}
+	w := &write{id: uint64(len(r.writes))}
+	if len(r.writes) > 0 && r.chance(0.3) {
+		if first := r.writes[len(r.writes)-1-r.random.IntN(min(len(r.writes), 20))]; first.acknowledged && first.later == nil && !first.isSecond {
+			first.later, w.id, w.isSecond = w, first.id, true
+		}
+	}
+	for range table.Dimension() {
+		w.value = binary.LittleEndian.AppendUint32(w.value, r.random.Uint32()>>2)
+	}
+	w.entry, _ = ledger.PublishEntry(p.wall(), ledger.Stamp{}, batch.Batch{Table: table, IDs: []uint64{w.id}, Values: w.value}, r.shape, 0)
+	r.writes = append(r.writes, w)
+	proposed := r.counts["disks changed"]
+	_ = p.node.Propose(p.clock(), 0, w.entry, func(_ uint64, err error) {
+		if err != nil {
+			return
+		}
+		w.acknowledged, w.owed = true, true
+		r.counts["acknowledged"]++
+		if r.counts["disks changed"] == proposed {
+			r.checkOnTwoDisks(w)
+		}
+	})
+}
+
+func (r *rescues) checkOnTwoDisks(w *write) {
+	var holders []string
+	for _, m := range r.machines {
+		if slices.Contains(w.appliedOn, m) || bytes.Contains(readFiles(m.folder.Crash(r.random), ""), w.value) {
+			holders = append(holders, m.name)
+		}
+	}
+	if len(holders) < 2 {
+		r.violate("row %d was acknowledged, and is only on the disk of %v", w.id, holders)
+	}
+}
+
+func readFiles(folder disk.FS, prefix string) (all []byte) {
+	names, _ := folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && !strings.HasSuffix(name, disk.Unfinished) {
+			file, _ := folder.Open(name)
+			contents, _ := io.ReadAll(file)
+			all = append(all, contents...)
+		}
+	}
+	return all
+}
+
+// heldIn returns the bytes that a folder is sure to keep: its member's checkpoint and log, and what it has set aside.
+func (r *rescues) heldIn(folder *disk.Memory) []byte {
+	held := readFiles(folder, asidePrefix)
+	folder = folder.Clone()
+	folder.SetCapacity(1 << 40)
+	log, contents, err := wal.Open(folder)
+	if err != nil || contents.Groups[0] == nil {
+		return held
+	}
+	id, _, _ := bytes.Cut(bytes.TrimPrefix(contents.Groups[0].Bootstrap, []byte(`{"ID":`)), []byte(","))
+	if saved := readFiles(folder, "group-0"); bytes.Contains(saved, fmt.Appendf(nil, `{"Member":%s,`, id)) {
+		held = append(held, saved...)
+	}
+	for _, e := range contents.Groups[0].Entries {
+		data, _ := log.Read(e)
+		held = append(held, data...)
+	}
+	return held
+}
+
+// changeDisks shelves some machines' folders, and restarts those on others.
+func (r *rescues) changeDisks(folders map[*machine]*disk.Memory) {
+	r.counts["disks changed"]++
+	var held []byte
+	for _, m := range r.machines {
+		if folder := folders[m]; folder != nil {
+			r.note("%s is given another disk", m.name)
+			r.shelves[m] = append(r.shelves[m], m.folder.Clone())
+			m.swapDisk(folder.Clone())
+		}
+		held = append(held, r.heldIn(m.folder)...)
+	}
+	for _, w := range r.writes {
+		w.owed = w.acknowledged && bytes.Contains(held, w.value)
+	}
+}
+
+const asidePrefix = "aside-"
+
+// setAside is group.Options.SetAside. It writes one file: the image of each partition, after its length.
+func (p *process) setAside(now time.Duration, aside group.Aside) error {
+	if p.rescues == nil || aside.Outvoted {
+		return nil
+	}
+	return checkpoint.Write(p.folder, fmt.Sprint(asidePrefix, p.serial), asidePrefix, func(w io.Writer) error {
+		return p.watchers[aside.Group].SetAside(now, aside.Entries, func(_ partition.ID, save func(io.Writer) error) error {
+			var image bytes.Buffer
+			if err := save(&image); err != nil {
+				return err
+			}
+			_, err := w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(image.Len())), image.Bytes()...))
+			return err
+		})
+	})
+}
+
+// merge does with each file that was set aside as an origin node does. It counts those that remain.
+func (r *rescues) merge() (kept int) {
+	for _, m := range r.machines {
+		names, _ := m.folder.List()
+		for _, name := range names {
+			if !strings.HasPrefix(name, asidePrefix) || strings.HasSuffix(name, disk.Unfinished) {
+				continue
+			}
+			var images []byte
+			_ = checkpoint.Read(m.folder, name, asidePrefix, func(from io.Reader) (err error) {
+				images, err = io.ReadAll(from)
+				return err
+			})
+			merged := true
+			for _, p := range partition.All(r.shape.Partitions) {
+				length := binary.LittleEndian.Uint32(images)
+				merged = r.mergePartition(p, images[4:][:length]) && merged
+				images = images[4+length:]
+			}
+			if merged {
+				r.counts["folders merged"]++
+				_ = m.folder.Remove(name)
+				_ = m.folder.SyncFolder()
+			} else {
+				kept++
+			}
+		}
+	}
+	return kept
+}
+
+func (r *rescues) mergePartition(p partition.ID, image []byte) (merged bool) {
+	rows, err := rowset.Load(bytes.NewReader(image))
+	if err != nil {
+		r.violate("what was set aside does not load: %v", err)
+	}
+	defer rows.Close()
+	leader := r.leader(0).process
+	view, doubtful := leader.watchers[0].View(), 0
+	fork, _ := view.Fork(p, rows)
+	all, _ := ledger.ChangesAfter(fork, rows, func(offered batch.Batch, versions []uint64) error {
+		open, _ := ledger.OpenEntry(leader.wall(), ledger.Stamp{})
+		judgedAt := r.proposeAndWait(leader, open)
+		salvaged := make([]row.Row, offered.Len())
+		for i := range salvaged {
+			salvaged[i] = row.Row{Key: table.Key(offered.ID(i)), Version: row.Version(versions[i]), Value: offered.Value(i)}
+		}
+		judgements, _ := view.Judge(table, salvaged, rows.History.At(rows.Frontier))
+		lost := batch.Batch{Table: table}
+		for i, judged := range judgements {
+			if judged.Verdict == ledger.Lost {
+				lost.IDs, lost.Values = append(lost.IDs, offered.ID(i)), append(lost.Values, offered.Value(i)...)
+			} else if judged.Verdict == ledger.Doubtful {
+				doubtful++
+			}
+		}
+		if lost.Len() > 0 {
+			r.counts["rows brought back"] += lost.Len()
+			entry, _ := ledger.PublishEntry(leader.wall(), ledger.Stamp{}, lost, r.shape, 0)
+			r.proposeAndWait(leader, ledger.AsRescue(entry, row.Version(judgedAt)))
+		}
+		return nil
+	})
+	return all && doubtful == 0
+}
+
+func (r *rescues) proposeAndWait(leader *process, entry []byte) (version uint64) {
+	outcome := "no answer"
+	err := leader.node.Propose(leader.clock(), 0, entry, func(given uint64, err error) {
+		if version, outcome = given, ""; err != nil {
+			outcome = err.Error()
+		}
+	})
+	if err != nil {
+		r.violate("a merge was refused: %v", err)
+	}
+	r.await(5*time.Second, func() string { return outcome })
+	return version
+}
+
+// mishaps are what goes wrong, and what an operator then tries.
+var mishaps = []struct {
+	name   string
+	happen func(r *rescues, m *machine)
+}{
+	{"a machine stays down", func(_ *rescues, m *machine) { m.keepDown() }},
+	{"two machines stay down", func(r *rescues, m *machine) { m.keepDown(); r.anyMachine().keepDown() }},
+	{"a machine returns", func(_ *rescues, m *machine) { m.bringUp() }},
+	{"a long cut", func(r *rescues, m *machine) { r.isolate(m, r.upTo(15*time.Second)) }},
+	{"a disk is lost", func(r *rescues, m *machine) { r.changeDisks(map[*machine]*disk.Memory{m: disk.NewMemory()}) }},
+	{"another disk is mounted", func(r *rescues, m *machine) {
+		r.changeDisks(map[*machine]*disk.Memory{m: r.shelves[m][r.random.IntN(len(r.shelves[m]))]})
+	}},
+	{"the origin is restored, and a newer disk returns", func(r *rescues, m *machine) {
+		backups := map[*machine]*disk.Memory{}
+		for _, m := range r.machines {
+			backups[m] = r.shelves[m][0]
+		}
+		r.changeDisks(backups)
+		r.run(r.upTo(5 * time.Second))
+		r.changeDisks(map[*machine]*disk.Memory{m: r.shelves[m][len(r.shelves[m])-1]})
+	}},
+	{"a laggard is all that is left", func(r *rescues, m *machine) {
+		m.keepDown()
+		r.run(r.upTo(3 * time.Second))
+		for _, other := range r.machines {
+			other.keepDown()
+		}
+		m.bringUp()
+		r.run(4 * time.Second)
+		r.overrideAsOperator(0)
+	}},
+	{"an override", func(r *rescues, _ *machine) { r.run(4 * time.Second); r.overrideAsOperator(0) }},
+	{"an override behind a cut", func(r *rescues, m *machine) {
+		r.isolate(m, 5*time.Second+r.upTo(5*time.Second))
+		r.run(5 * time.Second)
+		if p := m.process; p != nil && r.now >= p.pausedUntil {
+			p.node.Override(p.clock(), 0)
+		}
+	}},
+}
+
+// disaster plays some mishaps among the faults that lose no data.
+func (r *rescues) disaster() {
+	for _, m := range r.machines {
+		r.shelves[m] = []*disk.Memory{m.folder.Clone()}
+	}
+	r.calm = false
+	r.run(500*time.Millisecond + r.upTo(2*time.Second))
+	for range 1 + r.random.IntN(5) {
+		if fault := faults[r.random.IntN(len(faults))]; !fault.wounds && fault.name != "new trainer" {
+			r.note("FAULT %s", fault.name)
+			fault.inject(r.world, r.anyMachine())
+		}
+		mishap, m := mishaps[r.random.IntN(len(mishaps))], r.anyMachine()
+		r.note("MISHAP %s (%s)", mishap.name, m.name)
+		r.counts["mishap: "+mishap.name]++
+		mishap.happen(r, m)
+		r.run(r.upTo(4 * time.Second))
+	}
+}
+
+// recover starts every machine, and overrides until the group is whole. It reports false if no member is left to go on from.
+func (r *rescues) recover() bool {
+	r.heal()
+	for _, m := range r.machines {
+		m.bringUp()
+		r.run(r.upTo(2 * time.Second))
+	}
+	since := r.now + 15*time.Second // every cut has ended by then
+	for r.now < since || r.unwhole(since) != "" {
+		r.run(2 * time.Second)
+		r.overrideAsOperator(0)
+		if r.now < since+60*time.Second {
+			continue
+		}
+		if slices.ContainsFunc(r.machines, func(m *machine) bool { return m.process == nil || m.process.node.Eligible(0) }) {
+			r.violate("overrides do not help: %s%s", r.unwhole(since), r.plans())
+		}
+		return false
+	}
+	r.calm = true
+	r.run(8 * time.Second) // for the first seat to lead
+	r.await(20*time.Second, func() string { return r.unwhole(r.now - time.Second) })
+	return true
+}
+
+func (r *rescues) plans() (all string) {
+	for _, m := range r.machines {
+		if p := m.process; p != nil {
+			all += fmt.Sprintf("\n%s would: %+v", m.name, p.node.PlanOverride(p.clock(), 0, r.names...))
+		}
+	}
+	return all
+}
+
+// checkRows looks for each row that is owed in the leader's ledger if there is one, and else on the disks.
+func (r *rescues) checkRows(leader *machine, keptFolders int) {
+	var kept []byte
+	for _, m := range r.machines {
+		if leader == nil {
+			kept = append(kept, r.heldIn(m.folder)...)
+		} else {
+			kept = append(kept, readFiles(m.folder, asidePrefix)...)
+		}
+	}
+	for _, w := range r.writes {
+		var got []byte
+		if leader != nil {
+			leader.process.watchers[0].View().Read(table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { got = bytes.Clone(found.Value) })
+		}
+		switch {
+		case !w.owed, bytes.Equal(got, w.value), w.later != nil && bytes.Equal(got, w.later.value):
+		case !bytes.Contains(kept, w.value) && (w.later == nil || !bytes.Contains(kept, w.later.value)):
+			r.violate("row %d was acknowledged and on a disk, and is gone", w.id)
+		case leader != nil && got == nil:
+			r.violate("row %d is only in one of %d folders that were set aside, though nothing else has written it", w.id, keptFolders)
+		default:
+			r.counts["rows that stay aside"]++
+		}
+	}
+}
+
+func (w *world) disasters() {
+	r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+	w.rescues = r
+	for _, m := range w.machines {
+		m.start()
+	}
+	r.publish()
+	w.await(5*time.Second, func() string { return w.unwhole(time.Second) })
+	for range 2 {
+		r.disaster()
+		if !r.recover() {
+			r.counts["worlds with no member left"]++
+			r.checkRows(nil, 0)
+			return
+		}
+		kept := r.merge()
+		r.checkRows(r.leader(0), kept)
+		r.run(time.Second)
+	}
+}
+
+func TestRestoresAndOverrides(t *testing.T) {
+	playSeeds(t, func(seed uint64) (*world, func()) {
+		w := newWorld(seed, []int{3, 3, 3, 4}[seed%4], 1)
+		return w, w.disasters
+	})
+}
