@@ -19,7 +19,10 @@ Dropping a tombstone that a session's receiver lacks now ends that session, what
 ## Tests
 
 `TestASessionThatOpensDuringASweepOfTombstonesLosesNoDelete`, `TestAMassDeleteReachesARegionThatWasCutOff` and
-`TestAMassDeleteReachesARegionThatIsCatchingUpWhenItsTombstonesExpire`.
+`TestAMassDeleteReachesARegionThatIsCatchingUpWhenItsTombstonesExpire`. `TestASweepLosesNoDeleteOfADenseLayer` has the layers.
+
+`TestFaultsDuringASweepOfBulkDeletes` is a simulated world of 160,000 rows at the real thresholds, whose origin restarts or changes its leader in the middle of the sweep.
+Without the fix, both of CI's seeds with a restart fail. A throw-away build with about 30 thresholds shrunk, on which 4 of 80 seeds of bulk deletes had failed, passed seeds 1 to 400 with this fix alone.
 
 ## What it cost
 
