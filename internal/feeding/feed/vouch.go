@@ -102,10 +102,19 @@ func (r *Receiver) RestampedRows() vouch.Candidates {
 
 // FetchedRows returns rows from a host as candidates. They are those above a version,
 // and accepted counts the ones that move to this copy.
-func (r *Receiver) FetchedRows(fetched *Partition, above row.Version, accepted *int) vouch.Candidates {
+//
+// sessions lists the copy's sessions as they are when a row is accepted. The sender may vouch for the old value of a
+// row that has been deleted since. Another sender that has dropped the tombstone deletes only the rows that it finds
+// in its comparison, and then moves the frontier past the delete. So rows up to its horizon are left to that sender.
+func (r *Receiver) FetchedRows(fetched *Partition, above row.Version, accepted *int, sessions iter.Seq[*Receiver]) vouch.Candidates {
 	p := r.partition
 	return vouch.Candidates{Rows: fetched.Rows, Above: above, Restamped: r.restamped, Accept: func(id row.Table, published row.Row) {
 		*accepted++
+		for other := range sessions {
+			if other != r && published.Version <= other.horizon {
+				return
+			}
+		}
 		p.Merge(p.Rows.Table(id), published, Arrival{Born: p.Timeline.AsOf(p.Rows.Frontier)})
 	}}
 }

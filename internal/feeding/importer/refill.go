@@ -216,10 +216,19 @@ func (c *relayCopy) endFetch(now time.Duration, in *replica.Inbound, cause error
 	}
 	f.hangUp()
 	c.fetchedAt = now
-	candidates := in.Receiver.FetchedRows(f.rows, f.above, &f.accepted)
+	candidates := in.Receiver.FetchedRows(f.rows, f.above, &f.accepted, c.receivers)
 	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.Peer.Remote.Name, table, r) }
 	in.BeginChecks(candidates)
 	in.ContinueChecks(now)
+}
+
+// receivers yields those of the copy's present sessions.
+func (c *relayCopy) receivers(yield func(*feed.Receiver) bool) {
+	for _, in := range c.Inbound {
+		if !yield(in.Receiver) {
+			return
+		}
+	}
 }
 
 func (f *fetch) hangUp() {
