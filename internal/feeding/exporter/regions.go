@@ -21,6 +21,9 @@ type regionState struct {
 	// noted is the frontier in the leader's last note, and noteDue says to write another.
 	noted   row.Version
 	noteDue bool
+	// settled is what noted was at the last look for unnoted rows, and nextLook when the next is due.
+	settled  row.Version
+	nextLook time.Duration
 	// trackedFrom: the feed has seen every change above this version.
 	trackedFrom row.Version
 	// detoured is whether another region feeds this one.
@@ -88,11 +91,26 @@ func (c *Copy) ApplyNote(now time.Duration, encoded []byte) {
 			region := c.RegionFor(delivery.Region, row.Version(delivery.Frontier))
 			region.Feed.ApplyDeliveries(now, delivery.Rows)
 			c.regions.of(region).noted = row.Version(delivery.Frontier)
+			c.forgetUnnoted(now, region)
 			if len(delivery.Rows) > 0 {
 				region.LastFed = now
 			}
 		}
 	}
+}
+
+// forgetUnnoted drops the rows that were sent, but are in no note: one was lost, or its leader died first.
+// Otherwise a follower would keep each, and its base, until the row was written again.
+//
+// It goes by a frontier that is a target old. A follower's floor for a row can be a little
+// below its leader's, so the newest frontier may have passed a row that is about to be sent.
+func (c *Copy) forgetUnnoted(now time.Duration, region *replica.RegionFeed) {
+	state := c.regions.of(region)
+	if now < state.nextLook {
+		return
+	}
+	region.Feed.ForgetBelow(min(state.settled, state.noted))
+	state.settled, state.nextLook = state.noted, now+c.Options.Target
 }
 
 // Warm reports whether this copy could take over the feeds with their bases
