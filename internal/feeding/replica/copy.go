@@ -34,6 +34,8 @@ type Copy struct {
 	closed bool
 	// retryAt is the earliest that the copy may subscribe to each peer again.
 	retryAt map[*Peer]time.Duration
+	// stalls counts the sessions from each peer that were given up since its last Progress.
+	stalls map[*Peer]int
 	// audits counts the audits of this copy that have finished.
 	audits     int
 	divergence divergence
@@ -43,7 +45,7 @@ type Copy struct {
 func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
 	c := &Copy{
 		Node: node, Options: &node.options, ID: id, Log: node.options.Log.With("partition", id),
-		retryAt: map[*Peer]time.Duration{},
+		retryAt: map[*Peer]time.Duration{}, stalls: map[*Peer]int{},
 	}
 	c.Contents = c.NewContents(rowset.New())
 	c.prepareTables()
@@ -119,6 +121,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.Partition.Rows.ContinueSearch()
 	c.RepairIfDamaged(now)
 	c.endRemoved()
+	c.endSilentSessions(now)
 	c.Policy.Tick(now, peers, next)
 	c.tickHealth()
 	c.endNeedless()
@@ -138,6 +141,7 @@ func (c *Copy) disconnect(peer *Peer) {
 		in.close()
 	}
 	delete(c.retryAt, peer)
+	delete(c.stalls, peer)
 	c.Policy.HandleDisconnect(peer)
 }
 

@@ -26,6 +26,8 @@ type Inbound struct {
 	announced history.Position
 	// hurried is the last awaited time that the sender was told of, and nextHurry the earliest that it may be told of another.
 	hurried, nextHurry time.Duration
+	// heardAt is when the session began, or its last message came; see stall.go.
+	heardAt time.Duration
 }
 
 // InboundFrom returns the session in which the copy receives from a peer, or nil.
@@ -68,7 +70,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	if peer.Local() && !c.Policy.Restored() && len(c.Inbound) == 0 {
 		c.Partition.AskForFill(request)
 	}
-	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver}
+	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver, heardAt: now}
 	if prepare != nil {
 		prepare(in, request)
 	}
@@ -141,6 +143,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			c.Policy.HandleOther(peer, context, message)
 			return
 		}
+		in.noteHeard(context.Now, message)
 		in.handle(context, incarnation, message)
 	}
 }

@@ -61,6 +61,8 @@ type Outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
+	// movedAt is when the session was last seen to get somewhere; see stall.go.
+	movedAt time.Duration
 	announcing
 }
 
@@ -73,7 +75,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	if old := c.OutboundTo(s.Peer); old != nil {
 		old.close(keepForSibling)
 	}
-	out := &Outbound{Session: s, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
+	out := &Outbound{Session: s, movedAt: now, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
 	if s.Peer.Removed() || !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
 		s.Post(endMessage())
@@ -269,6 +271,9 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
 		}
+	}
+	if out.endIfStuck(turn.Now, messages[before:]) {
+		return messages[:before]
 	}
 	for _, message := range messages[before:] {
 		out.address(message)

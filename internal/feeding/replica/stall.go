@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A connection that answers pings does not show that each of its sessions is getting anywhere. No correct
+// session stands still, so each end watches for that without asking why, and the remedy is a new session:
+//
+//   - The receiver ends a session of which it has heard nothing. A sender has a Progress for every ping.
+//   - The sender ends one whose receiver is behind, if turn after turn it finds nothing to send.
+
+const (
+	// leastPatience is well above the silence that ends a connection.
+	leastPatience = 10 * time.Second
+	// maxDoublings limits how much more patient a receiver becomes.
+	maxDoublings = 4
+)
+
+// patience is how long a session may stand still. On a full link the frontier is a target old already,
+// and the default bound is half a target more. So this leaves a new session time to catch up.
+func (c *Copy) patience() time.Duration { return max(c.Options.Target/4, leastPatience) }
+
+// endSilentSessions is the receiver's part. Its policy subscribes again.
+//
+// On a link that is far too thin a session may only be waiting for its turn, and beginning
+// again would lose its comparison. So each time that a sender is given up, it gets twice as long.
+func (c *Copy) endSilentSessions(now time.Duration) {
+	for _, in := range slices.Clone(c.Inbound) {
+		if in.Refill != nil && in.Refill.Fetching() {
+			in.heardAt = now // the sender is waiting for us, and a fetch has its own limits
+		}
+		// A connection that is silent as a whole is its driver's to end.
+		silence := now - in.Peer.Silence(now) - in.heardAt
+		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings) {
+			c.Log.Warn("beginning a feed again, since it has sent nothing", "from", in.Peer.Remote.Name, "for", silence.Round(time.Second))
+			c.stalls[in.Peer]++
+			in.Unsubscribe()
+		}
+	}
+}
+
+// noteHeard follows each of a session's messages.
+func (in *Inbound) noteHeard(now time.Duration, message *wire.Message) {
+	in.heardAt = now
+	if message.GetProgress() != nil {
+		delete(in.copy.stalls, in.Peer)
+	}
+}
+
+// endIfStuck is the sender's part. It is given the messages of one turn, and reports whether it has ended the session.
+func (out *Outbound) endIfStuck(now time.Duration, sent []*wire.Message) bool {
+	if len(sent) == 0 {
+		return false // if that lasts, the receiver notices
+	}
+	c, progress := out.copy, sent[0].GetProgress()
+	stands := progress != nil && progress.Advance == 0 && row.Version(progress.From) < c.Partition.Rows.Frontier
+	// Top-k holds rows back on purpose, and blocks that are being forwarded do not come this way.
+	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() {
+		out.movedAt = now
+	}
+	if now-out.movedAt <= c.patience() {
+		return false
+	}
+	c.Log.Warn("ending a feed, since it finds nothing to send to a receiver that is behind", "to", out.Peer.Remote.Name)
+	out.end()
+	if out.Region != nil {
+		out.Feed.StandBy() // this feed outlives the session, so have the next one queue its backlog afresh
+	}
+	return true
+}

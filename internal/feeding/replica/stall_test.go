@@ -1,0 +1,39 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+)
+
+// Each fault stands for a bug that nobody has found yet. The connection stays up throughout.
+func TestASessionThatMakesNoProgressIsOpenedAgain(t *testing.T) {
+	for name, fault := range map[string]func(*replica.Outbound){
+		"control: none":                  nil,
+		"its messages reach no receiver": func(out *replica.Outbound) { out.Number++ },
+		"its queue has lost its rows":    func(out *replica.Outbound) { out.Feed.StandBy() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, "relay")
+			for c.now < 2*chainTarget {
+				c.step()
+			}
+			before := c.origin.Copy(0).Outbound[0]
+			if fault != nil {
+				fault(before)
+			}
+			var oldest time.Duration
+			for c.now < 4*chainTarget {
+				c.step()
+				oldest = max(oldest, c.relay.Copy(0).Status(c.now).Age)
+			}
+			if oldest > chainTarget*14/10 {
+				t.Errorf("the frontier became %v old. The target is %v, and the bound half as much again", oldest, chainTarget)
+			}
+			if ended := before.Sender == nil; ended != (fault != nil) {
+				t.Errorf("that the session has ended is %t", ended)
+			}
+		})
+	}
+}
