@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -19,6 +19,12 @@ const (
 	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
 	laneSequences = 32
 	laneBytes     = 16 << 20
+)
+
+// These end a stream. They are transient, so the parts that are left go on a new one.
+var (
+	errOutOfStep = status.Error(codes.Unavailable, "the origin's answer is not to the oldest request on the stream")
+	errRestart   = status.Error(codes.Unavailable, "the origin refused an earlier request on the stream")
 )
 
 // part is the rows of a batch that go to one group in one request.
@@ -143,9 +149,8 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 // run sends parts until ctx ends.
 func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
 	for ctx.Err() == nil {
-		// The part that was refused has the error. The rest go on a new stream.
-		if err := leaders.DoPublish(ctx, l.group, l.stream); status.Code(err) == codes.PermissionDenied {
-			l.failAll(err) // they would be refused alike, and perhaps before there is a stream to put them on
+		if err := leaders.DoPublish(ctx, l.group, l.stream); err != nil && ctx.Err() == nil {
+			l.failAll(publishError(err)) // they would be refused alike, and perhaps before there is a stream to put them on
 		}
 		l.mu.Lock()
 		l.await(ctx, func() bool { return len(l.parts) > 0 })
@@ -167,12 +172,13 @@ func (l *lane) failAll(err error) {
 }
 
 // stream sends all unacknowledged parts, and then new ones, until something fails.
+// An error that is not transient is the origin's refusal of the stream itself.
 func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := freshetv1.NewPublishServiceClient(node).PublishToGroup(ctx)
 	if err != nil {
-		return err
+		return retryIfBroken(err)
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() {
@@ -181,11 +187,7 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 		}
 	})
 	for err == nil {
-		var answer *freshetv1.PublishToGroupResponse
-		answer, err = stream.Recv()
-		if !leader.Transient(err) {
-			err = l.answer(answer, err)
-		}
+		err = l.receive(stream)
 	}
 	cancel()
 	sender.Wait()
@@ -215,14 +217,39 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	return request
 }
 
-// answer gives the origin's last word to the oldest part on the stream.
-func (l *lane) answer(response *freshetv1.PublishToGroupResponse, err error) error {
+// receive takes one answer, and gives it to the oldest part if it is that part's.
+func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) error {
+	answer, err := stream.Recv()
+	sequence := answer.GetSequence()
+	if err != nil {
+		err = retryIfBroken(err)
+		if leader.Transient(err) {
+			return err
+		}
+		for _, text := range stream.Trailer().Get(leader.SequenceTrailer) {
+			sequence, _ = strconv.ParseUint(text, 10, 64)
+		}
+	}
 	l.change(func() {
-		if l.sent > 0 {
-			l.remove(0, response, publishError(err))
-		} else if err == nil {
-			err = errors.New("the origin answered a request that was not sent")
+		switch {
+		case l.sent == 0 && err != nil: // the stream itself was refused
+		case l.sent == 0, sequence != 0 && sequence != l.parts[0].sequence:
+			err = errOutOfStep
+		case err != nil:
+			// The part has its refusal. The rest go on a new stream.
+			l.remove(0, nil, publishError(err))
+			err = errRestart
+		default:
+			l.remove(0, answer, nil)
 		}
 	})
+	return err
+}
+
+// retryIfBroken makes transient the codes with which gRPC reports a damaged stream. A stamped retry is always safe.
+func retryIfBroken(err error) error {
+	if code := status.Code(err); code == codes.Unknown || code == codes.Internal {
+		return status.Error(codes.Unavailable, err.Error())
+	}
 	return err
 }

@@ -457,8 +457,10 @@ type PublishToGroupResponse struct {
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// For each of unchanged, the older version that the row keeps.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The request's stamp.sequence. A node of an earlier release leaves it 0.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishToGroupResponse) Reset() {
@@ -510,6 +512,13 @@ func (x *PublishToGroupResponse) GetUnchangedVersions() []uint64 {
 		return x.UnchangedVersions
 	}
 	return nil
+}
+
+func (x *PublishToGroupResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type WatchLeadersRequest struct {
@@ -790,11 +799,12 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x17\n" +
-	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\x7f\n" +
+	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\x9b\x01\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
-	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\"-\n" +
+	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"-\n" +
 	"\x13WatchLeadersRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\"\xed\x04\n" +
 	"\x14WatchLeadersResponse\x12A\n" +

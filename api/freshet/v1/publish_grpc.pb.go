@@ -47,6 +47,9 @@ type PublishServiceClient interface {
 	// themselves and talk to each group's leader. Answers come in the order of
 	// the requests, and the first error ends the stream. A node that does not
 	// lead the group fails with UNAVAILABLE, unless it is asked to pass them on.
+	// Each answer has its request's sequence, and an error has it in the trailer
+	// freshet-sequence. If that is not the oldest unanswered request's, send all
+	// of those again on a new stream.
 	PublishToGroup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToGroupResponse], error)
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.
@@ -147,6 +150,9 @@ type PublishServiceServer interface {
 	// themselves and talk to each group's leader. Answers come in the order of
 	// the requests, and the first error ends the stream. A node that does not
 	// lead the group fails with UNAVAILABLE, unless it is asked to pass them on.
+	// Each answer has its request's sequence, and an error has it in the trailer
+	// freshet-sequence. If that is not the oldest unanswered request's, send all
+	// of those again on a new stream.
 	PublishToGroup(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]) error
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.

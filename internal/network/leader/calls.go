@@ -18,6 +18,9 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
+// SequenceTrailer names the trailer in which a PublishToGroup stream that fails gives the refused request's sequence.
+const SequenceTrailer = "freshet-sequence"
+
 // Publish sends one request to its group's leader, and returns its answer. Rows without a
 // stamp are not sent again once they may have been taken: the repeat could land over a newer value.
 func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (answer *freshetv1.PublishToGroupResponse, err error) {

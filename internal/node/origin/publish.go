@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"strconv"
 	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -32,6 +35,8 @@ type outcome struct {
 type published struct {
 	outcome
 	unchanged ledger.Unchanged
+	// sequence is that of the request's stamp, by which the client knows what is being answered.
+	sequence uint64
 }
 
 // PublishToGroup is part of the PublishService.
@@ -59,10 +64,12 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 		if result.err != nil {
 			err := asStatus(result.err)
 			o.metrics.refused.WithLabelValues(status.Code(err).String()).Inc()
+			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(result.sequence, 10)))
 			return err
 		}
 		answer := &freshetv1.PublishToGroupResponse{
 			Version: result.version, Unchanged: result.unchanged.Positions, UnchangedVersions: result.unchanged.Versions,
+			Sequence: result.sequence,
 		}
 		if err := stream.Send(answer); err != nil {
 			return err
@@ -86,7 +93,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 			err = o.takeRequest(ctx, request, result)
 		}
 		if err != nil {
-			result <- published{outcome: outcome{err: err}}
+			result <- published{outcome: outcome{err: err}, sequence: request.GetStamp().GetSequence()}
 			return
 		}
 	}
@@ -106,8 +113,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
 	o.rescuing[request.Group].RLock()
 	defer o.rescuing[request.Group].RUnlock()
+	sequence := request.Stamp.GetSequence()
 	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
-		answer := published{outcome: outcome{version, err}}
+		answer := published{outcome: outcome{version, err}, sequence: sequence}
 		if err == nil {
 			answer.unchanged = o.ledgers[request.Group].Unchanged()
 			o.metrics.rows.Add(float64(rows))

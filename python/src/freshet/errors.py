@@ -28,6 +28,8 @@ class NotReadyError(FreshetError):
 def transient(error: grpc.RpcError) -> bool:
     """Whether a call that failed may succeed if repeated."""
     return error.code() in (
+        grpc.StatusCode.UNKNOWN,  # gRPC's word for a damaged TLS record
+        grpc.StatusCode.INTERNAL,  # and for a damaged frame or message
         grpc.StatusCode.UNAVAILABLE,
         grpc.StatusCode.RESOURCE_EXHAUSTED,
         grpc.StatusCode.ABORTED,

@@ -17,6 +17,9 @@ from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 _SEQUENCES = 32
 _BYTES = 16 << 20
 _RETRY_PAUSE = 0.025
+#: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
+#: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
+_PATIENCE = 10.0
 
 
 class Part:
@@ -49,6 +52,8 @@ class Lane:
         self._sent = 0  # how many of them are on the current stream
         self._stream = 0  # rises when a stream ends, which stops its sender
         self._sequence = 0  # the last one given out
+        self._patience = _PATIENCE
+        self._owed_since = math.inf  # when the current stream began to owe its next answer
         self._closed = False
         self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
         self._thread.start()
@@ -88,7 +93,7 @@ class Lane:
         )
 
     def _drop_expired(self) -> None:
-        """Those on the stream stay, because answers are matched to parts by their order."""
+        """Those on the stream stay, because their answers are still to come."""
         now = time.monotonic()
         for part in self._parts[self._sent :]:
             if part.deadline <= now:
@@ -105,10 +110,12 @@ class Lane:
                     return
                 self._publish(leader)
             except grpc.RpcError as error:
-                if not transient(error):  # The oldest part was refused. The rest go on a new stream.
-                    self._answer(_refusal(error))
-            with self._changed:
-                self._sent, self._stream = 0, self._stream + 1
+                if not transient(error):
+                    self._refuse(error)
+            with self._changed:  # The parts that are left go on a new stream.
+                if self._stalled():
+                    self._patience *= 2
+                self._sent, self._stream, self._owed_since = 0, self._stream + 1, math.inf
                 self._changed.notify_all()
             time.sleep(_RETRY_PAUSE)
 
@@ -118,9 +125,14 @@ class Lane:
             answers = leader.publish_to_group(self._requests(self._stream))
         except ValueError:  # its connection has just been closed
             return
-        with self._leaders.while_leading(self._group, leader, answers):
+        with self._leaders.while_leading(self._group, leader, answers, self._stalled):
             for answer in answers:
-                self._answer(answer)
+                if not self._acknowledge(answer):
+                    return
+
+    def _stalled(self) -> bool:
+        """Takes no lock, since it is called under that of the leaders."""
+        return time.monotonic() - self._owed_since > self._patience
 
     def _requests(self, stream: int) -> Iterator[PublishToGroupRequest]:
         """gRPC runs this on a thread of its own."""
@@ -138,19 +150,36 @@ class Lane:
                     # If a change of leader lost the part before, this one must not land and shut it out.
                     request.after = self._parts[self._sent - 1].sequence if self._sent else 0
                     self._sent += 1
+                    self._owed_since = min(self._owed_since, time.monotonic())
                     return request
                 self._changed.wait()
         return None
 
-    def _answer(self, outcome: PublishToGroupResponse | FreshetError) -> None:
-        """Gives the origin's last word to the oldest part. A stream can be refused before any part is on it."""
+    def _acknowledge(self, answer: PublishToGroupResponse) -> bool:
+        """Gives an answer to the oldest part. Reports False if it is not that part's, because another was lost."""
         with self._changed:
-            if isinstance(outcome, PublishToGroupResponse) and self._sent:
-                self._parts.pop(0).answer.set_result(outcome)
-            elif isinstance(outcome, FreshetError) and self._parts:
-                self._parts.pop(0).answer.set_exception(outcome)
-            self._sent = max(self._sent - 1, 0)
+            if not self._sent or not self._is_oldest(answer.sequence):
+                return False
+            self._parts.pop(0).answer.set_result(answer)
+            self._sent -= 1
+            now = time.monotonic()
+            self._patience = max(_PATIENCE, 2 * (now - self._owed_since))
+            self._owed_since = now if self._sent else math.inf
             self._changed.notify_all()
+            return True
+
+    def _refuse(self, error: grpc.RpcError) -> None:
+        """Fails the oldest part, unless the refusal names another. A stream can be refused before any is on it."""
+        named = [int(entry.value) for entry in error.trailing_metadata() or () if entry.key == "freshet-sequence"]
+        with self._changed:
+            if self._parts and all(map(self._is_oldest, named)):
+                self._parts.pop(0).answer.set_exception(_refusal(error))
+                self._sent = max(self._sent - 1, 0)
+                self._changed.notify_all()
+
+    def _is_oldest(self, sequence: int) -> bool:
+        """An origin of an earlier release gives no sequence, and then there is only the order to go by."""
+        return sequence in (0, self._parts[0].sequence)
 
 
 def _refusal(error: grpc.RpcError) -> FreshetError:

@@ -7,7 +7,7 @@ given up the moment that another node claims a higher term.
 import contextlib
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 import grpc
@@ -44,7 +44,7 @@ class Leaders:
         self._watchers: dict[str, threading.Thread] = {}
         self._refusals: dict[str, grpc.RpcError | None] = {}  # how a node turned this client away, if it did
         self._grids: dict[str, Grid] = {}  # the last that came from the leader of group 0
-        self._calls: dict[Stream[object], tuple[int, Node]] = {}
+        self._calls: dict[Stream[object], tuple[int, Node, Callable[[], bool]]] = {}
         with self._changed:
             self._watch_all(addresses)
         threading.Thread(target=self._drop_silent, name="freshet-silence", daemon=True).start()
@@ -84,10 +84,10 @@ class Leaders:
         return None
 
     @contextlib.contextmanager
-    def while_leading(self, group: int, node: Node, call: Stream[object]) -> Iterator[None]:
-        """Cancels a call as soon as its node no longer leads the group, or else at the end of the block."""
+    def while_leading(self, group: int, node: Node, call: Stream[object], stalled: Callable[[], bool]) -> Iterator[None]:
+        """Cancels a call once its node no longer leads the group, or it has stalled, or else when the block ends."""
         with self._changed:
-            self._calls[call] = group, node
+            self._calls[call] = group, node, stalled
             self._announce()
         try:
             yield
@@ -102,7 +102,7 @@ class Leaders:
         return highest.node if highest else None
 
     def _announce(self) -> None:
-        for call, (group, node) in self._calls.items():
+        for call, (group, node, _) in self._calls.items():
             if self._leader(group) is not node:
                 call.cancel()
         self._changed.notify_all()
@@ -150,3 +150,6 @@ class Leaders:
                 for watch in self._watches.values():
                     if time.monotonic() - watch.heard > _SILENCE:
                         watch.stream.cancel()
+                for call, (_, _, stalled) in self._calls.items():
+                    if stalled():
+                        call.cancel()

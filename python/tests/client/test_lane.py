@@ -19,3 +19,9 @@ def test_each_request_names_the_one_before_it_on_the_stream():
         requests = list(itertools.islice(lane._requests(0), 3))
     assert [(request.after, request.stamp.sequence) for request in requests] == [(0, 1), (1, 3), (3, 4)]
     assert isinstance(parts[1].answer.exception(), TimeoutError)
+
+
+def test_the_origin_says_which_request_it_answers(cluster, publisher):
+    receipt = publisher.submit("users", [1], [[0.0] * 8])
+    receipt.wait()
+    assert [answer.result().sequence for answer, _ in receipt._parts] == [1]

@@ -74,14 +74,16 @@ class PublishToGroupRequest(_message.Message):
     def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., pass_on: bool = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
-    __slots__ = ("version", "unchanged", "unchanged_versions")
+    __slots__ = ("version", "unchanged", "unchanged_versions", "sequence")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     version: int
     unchanged: _containers.RepeatedScalarFieldContainer[int]
     unchanged_versions: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class WatchLeadersRequest(_message.Message):
     __slots__ = ("client",)

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
+)
+
+// faultyOrigin leads group 0, and gives each request the version 100 + its sequence.
+type faultyOrigin struct {
+	freshetv1.UnimplementedPublishServiceServer
+	loseFirst bool   // the first answer of the first stream is never sent
+	breakWith error  // ends the first stream
+	refuse    uint64 // a sequence that is always refused
+	streams   atomic.Int32
+}
+
+func (o *faultyOrigin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
+	for stream.Send(&freshetv1.WatchLeadersResponse{Terms: map[uint32]uint64{0: 1}}) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupServer) error {
+	first := o.streams.Add(1) == 1
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		switch sequence := request.Stamp.Sequence; {
+		case first && o.breakWith != nil:
+			return o.breakWith
+		case first && o.loseFirst && sequence == 1:
+		case sequence == o.refuse:
+			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(sequence, 10)))
+			return status.Error(codes.InvalidArgument, "refused")
+		default:
+			if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: 100 + sequence, Sequence: sequence}); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// sendThree pushes three parts through a lane to the origin.
+func sendThree(t *testing.T, origin *faultyOrigin) (parts []*part) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	freshetv1.RegisterPublishServiceServer(server, origin)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	leaders := leader.NewFinder([]string{listener.Addr().String()}, func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	})
+	t.Cleanup(leaders.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	l := &lane{writer: "trainer", epoch: 1, changed: make(chan struct{})}
+	for range 3 {
+		p := &part{ctx: ctx, rows: &freshetv1.Rows{}, done: make(chan struct{})}
+		l.push(p)
+		parts = append(parts, p)
+	}
+	go l.run(ctx, leaders)
+	return parts
+}
+
+func TestEachPartGetsItsOwnAnswer(t *testing.T) {
+	for name, origin := range map[string]*faultyOrigin{
+		"after a lost answer":                {loseFirst: true},
+		"after a lost answer, and a refusal": {loseFirst: true, refuse: 2},
+		"after a damaged frame":              {breakWith: status.Error(codes.Internal, "stream terminated by RST_STREAM")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, p := range sendThree(t, origin) {
+				answer, err := p.wait()
+				if p.sequence == origin.refuse {
+					if status.Code(err) != codes.InvalidArgument {
+						t.Errorf("part %d got %v, %v, and not its refusal", p.sequence, answer, err)
+					}
+				} else if answer.GetVersion() != 100+p.sequence {
+					t.Errorf("part %d got %v, %v", p.sequence, answer, err)
+				}
+			}
+		})
+	}
+}

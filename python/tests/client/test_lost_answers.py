@@ -1,0 +1,64 @@
+"""A lane, against a stand-in for the origin that loses an answer on a connection that lives on."""
+
+import contextlib
+import itertools
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+import freshet.lane
+from freshet.credentials import Credentials
+from freshet.lane import Lane, Part
+from freshet.leaders import Leaders
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, WatchLeadersResponse
+
+
+@contextlib.contextmanager
+def lane_to_origin(lost, refused=None):
+    """The origin gives each request the version 100 + its sequence. It loses one answer of the first stream."""
+    streams = itertools.count()
+
+    def watch(_, context):
+        while context.is_active():
+            yield WatchLeadersResponse(terms={0: 1}).SerializeToString()
+            time.sleep(0.1)
+
+    def publish(requests, context):
+        first = next(streams) == 0
+        for request in requests:
+            sequence = PublishToGroupRequest.FromString(request).stamp.sequence
+            if sequence == refused:
+                context.set_trailing_metadata([("freshet-sequence", str(sequence))])
+                context.abort(grpc.StatusCode.INVALID_ARGUMENT, "refused")
+            if not (first and sequence == lost):
+                yield PublishToGroupResponse(version=100 + sequence, sequence=sequence).SerializeToString()
+
+    methods = {
+        "WatchLeaders": grpc.unary_stream_rpc_method_handler(watch),
+        "PublishToGroup": grpc.stream_stream_rpc_method_handler(publish),
+    }
+    handler = grpc.method_handlers_generic_handler("freshet.v1.PublishService", methods)
+    server = grpc.server(ThreadPoolExecutor(8), [handler])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    leaders = Leaders([f"127.0.0.1:{port}"], Credentials(None))
+    with contextlib.closing(Lane(0, leaders)) as lane, contextlib.closing(leaders):
+        yield lane
+    server.stop(0).wait()
+
+
+@pytest.mark.parametrize(("lost", "refused"), [(1, None), (1, 2), (3, None)])
+def test_each_part_gets_its_own_answer(monkeypatch, lost, refused):
+    monkeypatch.setattr(freshet.lane, "_PATIENCE", 1, raising=False)
+    parts = [Part(PublishToGroupRequest(rows=Rows(table="users")), 0, math.inf) for _ in range(3)]
+    with lane_to_origin(lost, refused) as lane:
+        for part in parts:
+            lane.push(part)
+        for part in parts:
+            if part.sequence == refused:
+                assert "refused" in str(part.answer.exception(30))
+            else:
+                assert part.answer.result(30).version == 100 + part.sequence
