@@ -3,6 +3,7 @@
 A trainer uses a Publisher, and a ranker a Reader. freshet.torch and freshet.torchrec attach them to a model.
 """
 
+from freshet import forks as forks  # first, so that it sees whether the program has imported grpc
 from freshet.batch import Batch
 from freshet.errors import FencedError, FreshetError, NotReadyError
 from freshet.formats import Format, decode, encode

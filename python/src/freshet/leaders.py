@@ -126,7 +126,7 @@ class Leaders:
                     del self._watches[address]
                     self._refusals[address] = refusal
                     self._announce()
-            self._closed.wait(_REDIAL_PAUSE)
+            self._closed.wait(0 if node.hung_up else _REDIAL_PAUSE)
 
     def _listen(self, watch: _Watch) -> None:
         with self._changed:

@@ -7,6 +7,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
 import grpc
 
+from freshet import forks
 from freshet.errors import FreshetError, distrust, explain, transient
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
@@ -67,34 +68,53 @@ class Node:
         self.role = role
         self._credentials = credentials
         self._pin = pin or ClusterPin()
-        options = _ORIGIN_OPTIONS if role == "origin" else _OPTIONS
-        if credentials is None:
-            self._channel = grpc.insecure_channel(address, options)
+        #: Whether its calls were ever ended on purpose, for a fork.
+        self.hung_up = False
+        if reason := forks.why_unusable():
+            raise FreshetError(reason)
+        with forks.gate():
+            self.dial()
+            forks.opened(self)
+
+    def dial(self) -> None:
+        options = _ORIGIN_OPTIONS if self.role == "origin" else _OPTIONS
+        if self._credentials is None:
+            self._channel = grpc.insecure_channel(self.address, options)
         else:  # A certificate names its node's role, and not its address.
-            name = ("grpc.ssl_target_name_override", f"{role}.freshet")
-            self._channel = grpc.secure_channel(address, credentials, [*options, name])
+            name = ("grpc.ssl_target_name_override", f"{self.role}.freshet")
+            self._channel = grpc.secure_channel(self.address, self._credentials, [*options, name])
+
+    def hang_up(self) -> None:
+        self.hung_up = True
+        self._channel.close()
 
     def close(self) -> None:
-        self._channel.close()
+        with forks.gate():
+            forks.closed(self)
+            self._channel.close()
 
     def redial(self) -> "Node":
         return Node(self.address, self.role, self._credentials, self._pin)
 
     def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
-        call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
-        return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
+        with forks.gate():
+            call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
+            return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
 
     def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
-        call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
-        return call.future(request, metadata=self._pin.header())
+        with forks.gate():
+            call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
+            return call.future(request, metadata=self._pin.header())
 
     def watch_leaders(self) -> Stream[WatchLeadersResponse]:
-        call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
-        return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest(), metadata=self._pin.header()))
+        with forks.gate():
+            call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
+            return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest(), metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
-        call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
-        return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
+        with forks.gate():
+            call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
+            return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
 
 
 def _method(name: str, answer: Any) -> tuple[str, Any, Any]:

@@ -17,6 +17,7 @@ from freshet.grid import Grid
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
+from freshet.owner import Owner
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Stamp
@@ -35,6 +36,7 @@ class Receipt:
         self._rows = len(batch.ids)
         self._parts = parts
         self._deadline = deadline
+        self._owner = Owner()
 
     def wait(self) -> NDArray[np.uint64]:
         """Returns each row's version, once all are on the disks of two origin nodes.
@@ -42,6 +44,7 @@ class Receipt:
         In a table whose precision is not exact, a row that already had the bytes sent keeps its older version,
         and that is the one returned. After an error any of the rows may or may not be published.
         """
+        self._owner.check("Receipt")
         versions = np.zeros(self._rows, np.uint64)
         for pending, rows in self._parts:
             answer = _wait(pending, self._deadline)
@@ -66,6 +69,7 @@ class Publisher:
         self, origins: str | Sequence[str], writer: str, *, tls: Folder | None = None, timeout: float | None = 60
     ) -> None:
         self.timeout = timeout
+        self._owner = Owner()
         self._credentials = Credentials(tls)
         self._pin = ClusterPin()
         description = self._describe(list_addresses(origins))
@@ -87,13 +91,16 @@ class Publisher:
         self.close()
 
     def close(self) -> None:
-        """Gives up on all batches that are still unacknowledged."""
+        """Gives up on all batches that are still unacknowledged. In a forked child it does nothing."""
+        if self._owner.is_elsewhere():
+            return
         self._leaders.close()
         for lane in self._lanes:
             lane.close()
 
     def table(self, name: str) -> Table:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
+        self._owner.check("Publisher")
         if name not in self._tables:
             self._describe(self._leaders.addresses())
         return find_table(self._tables, name)
@@ -147,6 +154,7 @@ class Publisher:
 
     def submit_batch(self, batch: Batch) -> Receipt:
         """Queues rows that are already checked and rounded. A retry sends the same bytes, even on a new grid."""
+        self._owner.check("Publisher")
         deadline, parts = self._deadline(), []
         for group, rows in batch.split(self._partitions, len(self._lanes)):
             request = PublishToGroupRequest(group=group, stamp=self._stamp)

@@ -12,6 +12,7 @@ from freshet.discovery import Discovery
 from freshet.errors import FreshetError
 from freshet.lookup import Lookup, Patience
 from freshet.node import list_addresses
+from freshet.owner import Owner
 from freshet.rows import Rows, UnansweredError
 from freshet.table import Table, find_table
 
@@ -37,6 +38,7 @@ class Reader:
         self, relays: str | Sequence[str], *, tls: Folder | None = None, timeout: float = 10, hedge: float = 0.02
     ) -> None:
         self.timeout = timeout
+        self._owner = Owner()
         self._patience = Patience(least=max(hedge, 0.001))
         self._discovery = Discovery(list_addresses(relays), Credentials(tls))
         try:
@@ -56,6 +58,8 @@ class Reader:
         self.close()
 
     def close(self) -> None:
+        if self._owner.is_elsewhere():  # The connections are the parent's.
+            return
         self._closed.set()
         self._doubt.set()
         self._follower.join()
@@ -73,6 +77,7 @@ class Reader:
 
         Raises UnansweredError if some could not be had from any host.
         """
+        self._owner.check("Reader")
         if self._closed.is_set():
             raise FreshetError("the reader is closed")
         rows = Rows(self.table(table), as_ids(ids))
