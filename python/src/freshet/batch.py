@@ -1,6 +1,7 @@
 """Checks a trainer's rows and splits them by group, so that a batch is refused whole before any part is sent."""
 
 import itertools
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Self
@@ -30,6 +31,8 @@ class Batch:
     grid: Grid = field(default_factory=Grid)
     #: Marks an import or a first load.
     bulk: bool = False
+    #: Once this is set, the publisher queues and sends no more of the rows.
+    withdrawn: threading.Event | None = None
 
     @classmethod
     def writing(

@@ -1,26 +1,29 @@
 """Which rows of a table have changed since they were published."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from typing import NamedTuple, Protocol
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from freshet.arrays import Positions, as_ids
 from freshet.batch import Batch
-from freshet.formats import as_matrix, encode
+from freshet.formats import as_matrix
 from freshet.grid import Grid
 from freshet.table import Table
 
 #: How many rows' marks are searched at a time.
 _BLOCK = 1 << 20
+#: Rows of more bytes than this are hashed one by one, and narrower ones all at once.
+_WIDE = 4096
 
 
 class Revision(NamedTuple):
     """Where weights are stored, and how often they have been edited there."""
 
-    address: int
+    address: Hashable
     edits: int
 
 
@@ -28,20 +31,23 @@ class Source(Protocol):
     """The trainer's weights for one table, or for this process's shard of it."""
 
     first_id: int
-    rows: int
     dimension: int
+
+    def count_rows(self) -> int:
+        """Raises ValueError if the weights have changed in a way that cannot be followed."""
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
         """Returns a copy of some rows."""
 
     def revision(self) -> Revision:
-        """Differs after the weights were edited or replaced."""
+        """Differs after the weights were replaced, and after most edits. Those through weight.data leave no trace."""
 
 
 class Changes:
-    """Marks rows, at a byte each. A row that changes again before it is published still has one mark.
+    """Finds the rows that differ from what was published, at 17 bytes a row.
 
-    Invariant, between steps: a row is marked, or on its way to the origin, or published as it now is.
+    Each row has a fingerprint of the weights from which it was last published. Comparing with that is the only test
+    that misses nothing. Marks, which come from hooks, only say which rows to compare first.
     """
 
     def __init__(self, table: Table, source: Source) -> None:
@@ -52,28 +58,42 @@ class Changes:
             )
         self.table = table
         self.source = source
-        self._marked = np.zeros(source.rows, np.bool_)
+        self.rows = source.count_rows()
+        self._marked = np.zeros(self.rows, np.bool_)
         self._revision = source.revision()
-        # Once rows are marked on mere suspicion, a copy of what was published spares those that have not moved.
-        # It is in the table's format but on no grid, so that a change of grid does not make every row look moved.
-        self._published: NDArray[np.uint8] | None = None
-        self._known = np.zeros(source.rows, np.bool_)  # the rows for which that copy is right
-        self._fingerprints = _Fingerprints(source)
+        # Fingerprints of each row as it was last queued, or zero if what the origin has is not known.
+        self._weights = np.zeros(self.rows, np.uint64)
+        self._values = np.zeros(self.rows, np.uint64)  # of the bytes that those weights were rounded to
+        self._sweep_at = 0  # the next row that sweep gives
 
-    def mark(self, rows: Positions | slice) -> None:
-        self._marked[rows] = True
+    def mark(self, rows: Positions) -> None:
+        """Rows that the table has only just gained are left to follow_shape."""
+        self._marked[rows[(rows >= 0) & (rows < self.rows)]] = True
+
+    def mark_all(self) -> None:
+        self._marked.fill(True)
 
     def suspect_all(self) -> None:
         """Any row may have changed. Those that have will be found by comparing."""
-        if self._published is None:
-            self._published = np.zeros((self.source.rows, self.table.format.width(self.source.dimension)), np.uint8)
-        self._marked.fill(True)
+        self.mark_all()
 
-    def assume_published(self, grid: Grid) -> None:
+    def assume_published(self, most: int) -> None:
         """Takes the weights as they are for what the cluster has."""
-        self.suspect_all()
-        rows = np.arange(self.source.rows)
-        self.batch(rows, self.take(rows), grid)
+        for rows in self.sweep(self.rows, most):
+            self._weights[rows] = _fingerprints(as_matrix(self.source.read(rows)))
+
+    def follow_shape(self) -> None:
+        """Marks the rows that the table has gained. Call it between steps, and with no rows taken."""
+        rows = self.source.count_rows()
+        if rows < self.rows:
+            raise ValueError(
+                f"table {self.table.name!r} has shrunk from {self.rows} rows to {rows}: "
+                "delete the rows that it lost, and attach a new mirror"
+            )
+        if gained := rows - self.rows:
+            self._marked = np.pad(self._marked, (0, gained), constant_values=True)
+            self._weights, self._values = np.pad(self._weights, (0, gained)), np.pad(self._values, (0, gained))
+            self.rows = rows
 
     def notice_edits(self) -> None:
         """Catches what changed weights between steps, such as loading a checkpoint."""
@@ -92,64 +112,71 @@ class Changes:
 
     def marked(self, most: int) -> Iterator[Positions]:
         """Goes once through the table, so that no row waits behind others that keep changing."""
-        for start in range(0, self.source.rows, _BLOCK):
+        for start in range(0, self.rows, _BLOCK):
             rows = start + np.flatnonzero(self._marked[start : start + _BLOCK].copy())  # a step may be marking
             for at in range(0, len(rows), most):
                 yield rows[at : at + most]
 
+    def sweep(self, count: int, most: int) -> Iterator[Positions]:
+        """Gives the next count rows, marked or not, going round the table from where the last call stopped."""
+        left = min(count, self.rows)
+        while left:
+            rows = np.arange(self._sweep_at, min(self._sweep_at + min(left, most), self.rows))
+            self._sweep_at, left = (self._sweep_at + len(rows)) % self.rows, left - len(rows)
+            yield rows
+
     def take(self, rows: Positions) -> NDArray[np.float32]:
         """Unmarks rows and copies them. Call it between steps."""
+        self.source.count_rows()  # raises if they cannot be read as before
         self._marked[rows] = False
-        return self.source.read(rows)
+        return as_matrix(self.source.read(rows))
+
+    def moved(self, rows: Positions, weights: NDArray[np.float32]) -> bool:
+        return bool((_fingerprints(weights) != self._weights[rows]).any())
 
     def batch(self, rows: Positions, weights: NDArray[np.float32], grid: Grid, *, bulk: bool = False) -> Batch:
-        """Rounds rows that were taken, and leaves out those that were only suspected, and have not moved.
+        """Rounds those of the rows taken that have moved. The caller must publish them, or give them back.
 
-        What counts is whether the trainer's own weights have moved. Whether they still round to what
-        the cluster has is for the origin to say, since only it knows what the cluster has.
+        On a grid, what counts is whether the trainer's own weights have moved. Whether they still round to what
+        the cluster has is for the origin to say. An exact table is spared moves that are too small for its format.
         """
-        ids = rows + self.source.first_id
+        fingerprints = _fingerprints(weights)
+        moved = fingerprints != self._weights[rows]
+        if not moved.all():
+            rows, weights, fingerprints = rows[moved], weights[moved], fingerprints[moved]
+        ids = as_ids(rows + self.source.first_id)
         try:
-            if self._published is None:
-                return Batch.writing(self.table, ids, weights, None, grid, bulk)
-            values = encode(self.table.format, weights)
-            moved = ~self._known[rows] | (self._published[rows] != values).any(axis=1)
-            moved |= self._fingerprints.update(rows, None if grid.exact else weights)
-            self._published[rows], self._known[rows] = values, True
-            values = values[moved] if grid.exact else grid.encode(self.table.format, ids[moved], weights[moved])
+            values = grid.encode(self.table.format, ids, weights)
         except ValueError as error:
             raise ValueError(f"table {self.table.name!r}: {error}") from None
-        return Batch(self.table, as_ids(ids[moved]), values, None, grid, bulk)
+        rounded = _fingerprints(values)
+        shows = rounded != self._values[rows]
+        self._weights[rows], self._values[rows] = fingerprints, rounded
+        if grid.exact and not shows.all():
+            ids, values = ids[shows], values[shows]
+        return Batch(self.table, ids, values, None, grid, bulk)
 
     def give_back(self, rows: Positions) -> None:
         """Takes back rows that may or may not have been published."""
-        self._known[rows] = False
+        self._weights[rows] = self._values[rows] = 0
         self._marked[rows] = True
 
 
-class _Fingerprints:
-    """Notices moves too small to show in the table's format, at eight bytes a row.
+def _fingerprints(matrix: NDArray[np.float32] | NDArray[np.uint8]) -> NDArray[np.uint64]:
+    """A hash of each row's bytes, which is never zero.
 
-    On a grid they matter: a weight can cross the midpoint between two multiples while its fp16 value stays the same.
+    A narrow row's is the sum of its 16-bit words, each times a random odd number. Rows that differ in one word never
+    get the same. Any two do with a chance of at most 2^-47, and as a rule of 2^-63.
     """
+    data = np.ascontiguousarray(matrix).view(np.uint8)
+    if data.shape[1] > _WIDE:
+        sums = np.fromiter((xxhash.xxh3_64_intdigest(row.data) for row in data), np.uint64, len(data))
+    else:
+        words = data if data.shape[1] % 2 else data.view(np.uint16)
+        sums = np.einsum("ij,j->i", words, _factors()[: words.shape[1]])
+    return np.asarray(np.maximum(sums, np.uint64(1)))
 
-    def __init__(self, source: Source) -> None:
-        self._source = source
-        self._last: NDArray[np.uint64] | None = None  # zero for a row that has none
 
-    @functools.cached_property
-    def _factors(self) -> NDArray[np.uint64]:
-        factors = np.random.default_rng(0).integers(0, 2**64, self._source.dimension, np.uint64)
-        return np.asarray(factors | np.uint64(1))
-
-    def update(self, rows: Positions, weights: NDArray[np.float32] | None) -> NDArray[np.bool_]:
-        """Remembers rows' weights, or with None forgets them. Reports which differ from weights that it remembered."""
-        if weights is None:
-            if self._last is not None:
-                self._last[rows] = 0
-            return np.zeros(len(rows), np.bool_)
-        if self._last is None:
-            self._last = np.zeros(self._source.rows, np.uint64)
-        new = np.einsum("ij,j->i", as_matrix(weights).view(np.uint32), self._factors) + np.uint64(1)
-        old, self._last[rows] = self._last[rows], new
-        return np.asarray((old != 0) & (old != new))
+@functools.cache
+def _factors() -> NDArray[np.uint64]:
+    return np.asarray(np.random.default_rng().integers(0, 2**64, _WIDE, np.uint64) | np.uint64(1))

@@ -25,12 +25,21 @@ _PATIENCE = 10.0
 class Part:
     """One request, which is retried until it has an answer or its deadline passes."""
 
-    def __init__(self, request: PublishToGroupRequest, size: int, deadline: float) -> None:
+    def __init__(
+        self, request: PublishToGroupRequest, size: int, deadline: float, withdrawn: threading.Event | None = None
+    ) -> None:
         self.request = request
         self.size = size
         self.deadline = deadline
+        self.withdrawn = withdrawn
         self.sequence = 0
         self.answer: Future[PublishToGroupResponse] = Future()
+
+    def unwanted(self) -> Exception | None:
+        """Why it is not to be sent any more, if it is not."""
+        if self.withdrawn and self.withdrawn.is_set():
+            return FreshetError("the rows were withdrawn")
+        return unacknowledged() if time.monotonic() >= self.deadline else None
 
 
 def seconds_until(deadline: float) -> float | None:
@@ -61,19 +70,24 @@ class Lane:
     def push(self, part: Part) -> None:
         """Queues a part once there is room, or else fails it."""
         with self._changed:
-            while not self._closed and not self._make_room() and time.monotonic() < part.deadline:
+            while not self._closed and not self._make_room() and not part.unwanted():
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
                 self._changed.wait(seconds_until(min([part.deadline, *expiries])))
             if self._closed:
                 part.answer.set_exception(FreshetError("the publisher is closed"))
-            elif time.monotonic() >= part.deadline:
-                part.answer.set_exception(unacknowledged())
+            elif reason := part.unwanted():  # Under the lock, so no part that was withdrawn follows a later one.
+                part.answer.set_exception(reason)
             else:
                 if part.request.HasField("rows"):
                     self._sequence += 1
                     part.request.stamp.sequence = part.sequence = self._sequence
                 self._parts.append(part)
                 self._changed.notify_all()
+
+    def drop_withdrawn(self) -> None:
+        with self._changed:
+            self._drop_expired()
+            self._changed.notify_all()
 
     def close(self) -> None:
         """Gives up on all parts. The leaders must have been closed."""
@@ -94,11 +108,10 @@ class Lane:
 
     def _drop_expired(self) -> None:
         """Those on the stream stay, because their answers are still to come."""
-        now = time.monotonic()
         for part in self._parts[self._sent :]:
-            if part.deadline <= now:
+            if reason := part.unwanted():
                 self._parts.remove(part)
-                part.answer.set_exception(unacknowledged())
+                part.answer.set_exception(reason)
 
     def _run(self) -> None:
         while True:
@@ -116,6 +129,7 @@ class Lane:
                 if self._stalled():
                     self._patience *= 2
                 self._sent, self._stream, self._owed_since = 0, self._stream + 1, math.inf
+                self._drop_expired()
                 self._changed.notify_all()
             time.sleep(_RETRY_PAUSE)
 

@@ -84,7 +84,9 @@ class Leaders:
         return None
 
     @contextlib.contextmanager
-    def while_leading(self, group: int, node: Node, call: Stream[object], stalled: Callable[[], bool]) -> Iterator[None]:
+    def while_leading(
+        self, group: int, node: Node, call: Stream[object], stalled: Callable[[], bool]
+    ) -> Iterator[None]:
         """Cancels a call once its node no longer leads the group, or it has stalled, or else when the block ends."""
         with self._changed:
             self._calls[call] = group, node, stalled

@@ -1,15 +1,19 @@
 """Keeps a cluster's tables equal to a model that is being trained.
 
 A step only marks rows. A thread goes round the marks, copies rows out between two steps, so that it never sees
-half an update, and publishes them. While it is behind, marks merge; it never drops one.
+half an update, and publishes those that differ from what it published before. While it is behind, marks merge.
+
+Marks make publishing prompt, and nothing rests on their being whole: PyTorch has many ways to change a weight that no
+hook sees. So a flush compares every row, and between flushes the thread sweeps slowly through all of them.
 """
 
 import contextlib
+import dataclasses
 import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Self, TypeAlias
 
 import numpy as np
@@ -19,14 +23,25 @@ from freshet.arrays import Positions
 from freshet.batch import Batch
 from freshet.changes import Changes
 from freshet.errors import FreshetError
+from freshet.owner import Owner
 from freshet.publisher import Publisher
 from freshet.table import find_table
 
 #: About the most weights copied between two steps, which bounds both the memory used and the next step's wait.
 _LOAD = 4 << 20
+#: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
+_SWEEP_PERIOD = 20.0
+_SWEEP_RATE = 16 << 20
+#: How long dense layers must lie still to count as whole, if no step begins meanwhile.
+_STILL = 0.1
+#: After how long without a copy that counts as whole the user is told.
+_WARN_AFTER = 60.0
+#: How long leaving waits for the origin to answer what has already been sent.
+_LINGER = 10.0
 
 #: Is given each batch that the origin has acknowledged, and its rows' versions.
 OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
+_Load: TypeAlias = list[tuple[Changes, Positions]]
 
 _log = logging.getLogger("freshet")
 
@@ -42,86 +57,143 @@ class Mirror:
         self,
         publisher: Publisher,
         tables: Sequence[Changes],
+        layouts: Mapping[Changes, Batch],
+        checkpoint_is_loading: Callable[[], bool],
         *,
         every: float,
         dense_every: float,
         initial: bool,
         on_published: OnPublished | None = None,
     ) -> None:
+        """layouts has, for each dense table, a row to publish before its first weights. Nothing runs until _start."""
         #: How many rows the origin has acknowledged.
         self.published = 0
+        self._owner = Owner()
         self._publisher = publisher
         self._tables = tables
+        self._layouts = dict(layouts)  # those still to be published
+        self._checkpoint_is_loading = checkpoint_is_loading
         self._every, self._dense_every = every, dense_every
         self._on_published = on_published
         self._loading = initial  # until the whole model has been published once
+        self._swept = dict.fromkeys(tables, time.monotonic())  # up to when each table has had its share of the sweep
+        self._compared = 0.0  # the seconds that the thread has spent on copying, comparing and rounding
+        self._unsteady_since = math.inf  # since when no copy of some dense layers has counted as whole
+        self._closed = threading.Event()  # Once it is set, the publisher queues none of this mirror's rows.
         self._changed = threading.Condition()  # guards what follows
         self._stepping = False
         self._copying = False  # or waiting to, which holds back the next step
+        self._waiting = 0  # how many callers wait here. While the trainer does, it is in the middle of no edit.
         self._flushes_asked = self._flushes_done = 0
-        self._closed = False
+        self._complete = False  # it was closed with all rows published
         self._failure: Exception | None = None
         for changes in tables:
             if initial:
-                changes.mark(slice(None))
-            elif changes.table.dense:
-                changes.assume_published(publisher.grid(changes.table.name))
+                changes.mark_all()
+            else:
+                changes.assume_published(_most_rows(changes))
         self._thread = threading.Thread(target=self._run, name="freshet-mirror", daemon=True)
-        self._thread.start()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        """Waits until all is published, also for sys.exit and Ctrl-C. After an error the model may be bad: it stops."""
         if failure is None:
-            self.close()
+            self.close(timeout=None)
+        elif self._owner.is_elsewhere() or self._closed.is_set():
+            return
+        elif issubclass(failure, Exception):
+            _log.warning("the block was left by %s, so the model's last changes are not published", failure.__name__)
+            self._stop(_LINGER)
         else:
-            self._stop()
+            self.close(timeout=None)
 
     def mark(self, table: str) -> None:
-        """Says that a table was edited in a way that PyTorch does not record, such as through weight.data."""
+        """Has a table compared now, and not only by the next sweep or flush, as after an edit through weight.data."""
+        self._owner.check("mirror")
         known = find_table({changes.table.name: changes.table for changes in self._tables}, table)
-        for changes in self._tables:
-            if changes.table == known:
-                changes.suspect_all()
+        with self._changed:
+            for changes in self._tables:
+                if changes.table == known:
+                    changes.suspect_all()
 
     def flush(self, timeout: float | None = 60) -> None:
-        """Returns once the model, as it is now, is on the disks of two origin nodes."""
+        """Returns once the model, as it is now, is on the disks of two origin nodes.
+
+        It compares every row, and the time that this takes does not count toward the timeout.
+        """
+        self._owner.check("mirror")
         with self._changed:
             self._stepping = False  # if still set, a step has raised
             self._flushes_asked += 1
-            self._changed.notify_all()
-            done = self._changed.wait_for(
-                lambda: self._flushes_done == self._flushes_asked or self._failure or self._closed, timeout
-            )
+            start, compared, left = time.monotonic(), self._compared, timeout
+            while not self._wait(self._flush_has_ended, left):
+                assert timeout is not None
+                left = timeout - (time.monotonic() - start) + (self._compared - compared)
+                if left <= 0:
+                    raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
             self._check()
-            if not done:
-                raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
 
     def close(self, timeout: float | None = 60) -> None:
-        """Flushes, and lets go of the model. The publisher stays open."""
-        if self._closed:
+        """Flushes, and lets go of the model even if that fails. The publisher stays open.
+
+        A call after one that failed fails too. To outlast an outage, call flush until it succeeds, or give no timeout.
+        """
+        self._owner.check("mirror")
+        if self._complete:
             return
+        if self._closed.is_set():
+            raise self._failure or FreshetError(
+                "the mirror was stopped before all its rows were published: attach a new one, with initial=True"
+            )
         try:
             self.flush(timeout)
+            self._complete = True
         finally:
-            self._stop()
-        self._thread.join()
+            self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
 
-    def _stop(self) -> None:
+    def _start(self) -> None:
+        self._thread.start()
+
+    def _stop(self, linger: float) -> None:
+        """No row is queued after this, so none lands over a later one of the same publisher.
+
+        Other writers are not ordered with it, so it waits linger seconds for the rows that are already on their way.
+        """
         with self._changed:
-            self._closed, self._stepping = True, False
+            self._closed.set()
+            self._stepping = False
             self._changed.notify_all()
+        self._publisher.drop_withdrawn()
+        if self._thread.is_alive() and self._thread is not threading.current_thread():
+            self._thread.join(linger)
+            if self._thread.is_alive() and not self._complete:
+                _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
 
     def _check(self) -> None:
         if self._failure:
             raise self._failure
-        if self._closed:
+        if self._closed.is_set():
             raise FreshetError("the mirror is closed: attach a new one")
 
+    def _flush_has_ended(self) -> bool:
+        return self._flushes_done == self._flushes_asked or self._failure is not None or self._closed.is_set()
+
+    def _wait(self, until: Callable[[], object], timeout: float | None = None) -> bool:
+        """Waits on the trainer's thread, with the lock held."""
+        self._waiting += 1
+        try:
+            self._changed.notify_all()
+            return bool(self._changed.wait_for(until, timeout))
+        finally:
+            self._waiting -= 1
+
     def _begin_step(self) -> None:
+        self._owner.check("mirror")
         with self._changed:
-            self._changed.wait_for(lambda: self._stepping or not self._copying)
+            if self._copying:
+                self._wait(lambda: self._stepping or not self._copying)
             self._check()
             self._stepping = True
         for changes in self._tables:
@@ -130,12 +202,14 @@ class Mirror:
 
     def _end_step(self) -> None:
         """The step's rows must have been marked."""
-        for changes in self._tables:
-            if not changes.table.dense:
-                changes.accept_edits()
-        with self._changed:
-            self._stepping = False
-            self._changed.notify_all()
+        try:
+            for changes in self._tables:
+                if not changes.table.dense:
+                    changes.accept_edits()
+        finally:
+            with self._changed:
+                self._stepping = False
+                self._changed.notify_all()
 
     @contextlib.contextmanager
     def _between_steps(self) -> Iterator[None]:
@@ -154,7 +228,7 @@ class Mirror:
             self._go_round()
         except Exception as error:
             with self._changed:
-                if not self._closed:
+                if not self._closed.is_set():
                     _log.error("publishing has stopped: %s", error)
                     self._failure = error
                 self._changed.notify_all()
@@ -164,29 +238,35 @@ class Mirror:
         while True:
             with self._changed:
                 self._changed.wait_for(
-                    lambda: self._flushes_asked > self._flushes_done or self._closed, max(due - time.monotonic(), 0)
+                    lambda: self._flushes_asked > self._flushes_done or self._closed.is_set(),
+                    max(due - time.monotonic(), 0),
                 )
                 flushes, now = self._flushes_asked, time.monotonic()
-                with_dense = now >= dense_due or flushes > self._flushes_done
+                flushing = flushes > self._flushes_done
+            with_dense = now >= dense_due or flushing
             due, dense_due = now + self._every, now + self._dense_every if with_dense else dense_due
-            if self._round([changes for changes in self._tables if with_dense or not changes.table.dense]):
+            if self._round(with_dense=with_dense, flushing=flushing):
                 self._loading = False
                 with self._changed:
                     self._flushes_done = flushes
                     self._changed.notify_all()
 
-    def _round(self, tables: list[Changes]) -> bool:
-        """Reports whether all that was marked at the start is now published."""
+    def _round(self, *, with_dense: bool, flushing: bool) -> bool:
+        """Reports whether all that was marked at the start, or when flushing every row, is now published."""
         with self._between_steps():
-            for changes in tables:
-                if changes.table.dense:  # A forward pass changes BatchNorm's statistics, and leaves no trace.
-                    changes.suspect_all()
-                else:
+            for changes in self._tables:
+                changes.follow_shape()
+                if flushing:
+                    changes.mark_all()
+                elif not changes.table.dense:
                     changes.notice_edits()
-        load: list[tuple[Changes, Positions]] = []
+                elif with_dense:  # A forward pass changes BatchNorm's statistics, and leaves no trace.
+                    changes.suspect_all()
+        self._mark_sweep()
+        load: _Load = []
         weights, whole = 0, True
-        for changes in tables:
-            for rows in changes.marked(most=max(_LOAD // changes.source.dimension, 1)):
+        for changes in self._tables:
+            for rows in changes.marked(most=_most_rows(changes)):
                 load.append((changes, rows))
                 weights += len(rows) * changes.source.dimension
                 if weights >= _LOAD:
@@ -194,23 +274,101 @@ class Mirror:
                     load, weights = [], 0
         return (not load or self._publish(load)) and whole
 
-    def _publish(self, load: list[tuple[Changes, Positions]]) -> bool:
-        with self._between_steps():
-            taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
+    def _mark_sweep(self) -> None:
+        """Marks each table's next rows, as many as are due by now."""
+        sparse = [changes for changes in self._tables if not changes.table.dense and changes.rows]
+        period = max(_SWEEP_PERIOD, sum(changes.rows * changes.source.dimension for changes in sparse) / _SWEEP_RATE)
+        now = time.monotonic()
+        for changes in sparse:
+            if count := int(changes.rows * (now - self._swept[changes]) / period):
+                self._swept[changes] = max(self._swept[changes] + count * period / changes.rows, now - period)
+                for rows in changes.sweep(count, _most_rows(changes)):
+                    changes.mark(rows)
+
+    def _publish(self, load: _Load) -> bool:
+        start = time.monotonic()
+        taken = self._copy(load)
         batches = [
             changes.batch(rows, weights, self._publisher.grid(changes.table.name), bulk=self._loading)
             for changes, rows, weights in taken
         ]
+        self._compared += time.monotonic() - start
         try:
-            receipts = [self._publisher.submit_batch(batch) for batch in batches]
-            for batch, receipt in zip(batches, receipts, strict=True):
-                versions = receipt.wait()
-                self.published += len(versions)
-                if self._on_published and len(versions):
-                    self._on_published(batch, versions)
+            for (changes, _, _), batch in zip(taken, batches, strict=True):
+                if len(batch.ids) and changes in self._layouts:
+                    self._send([self._layouts[changes]], None)
+                    del self._layouts[changes]
+            self._send([batch for batch in batches if len(batch.ids)], self._acknowledged)
         except TimeoutError as error:
             _log.warning("rows will be published again: %s", error)
-            for changes, rows in load:
-                changes.give_back(rows)
+            for (changes, _, _), batch in zip(taken, batches, strict=True):
+                changes.give_back(batch.ids.astype(np.intp) - changes.source.first_id)
             return False
-        return True
+        return len(taken) == len(load)
+
+    def _send(self, batches: list[Batch], then: OnPublished | None) -> None:
+        receipts = [self._publisher.submit_batch(dataclasses.replace(b, withdrawn=self._closed)) for b in batches]
+        try:
+            for batch, receipt in zip(batches, receipts, strict=True):
+                versions = receipt.wait()
+                if then:
+                    then(batch, versions)
+        finally:
+            if self._closed.is_set():  # _stop waits for this thread, and so for all that is on its way.
+                for receipt in receipts:
+                    receipt.settle()
+
+    def _acknowledged(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
+        self.published += len(versions)
+        if self._on_published:
+            self._on_published(batch, versions)
+
+    def _copy(self, load: _Load) -> list[tuple[Changes, Positions, NDArray[np.float32]]]:
+        """Copies rows out. Those that may be in the middle of an edit are left marked, for the next round.
+
+        Outside its steps the trainer may be loading a checkpoint, or editing dense layers one tensor after another.
+        A copy is whole if the trainer waits here meanwhile. Otherwise layers have to lie still for a while.
+        """
+        with self._between_steps():
+            before = {changes: changes.source.revision() for changes, _ in load if changes.table.dense}
+            taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
+            if self._waiting:
+                self._unsteady_since = math.inf
+                return taken
+            moved = {c: weights for c, rows, weights in taken if c.table.dense and c.moved(rows, weights)}
+            if self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL if moved else 0):
+                self._check()
+                self._unsteady_since = math.inf
+                return [(changes, rows, changes.take(rows)) for changes, rows in load]
+            whole, half_loaded = [], self._checkpoint_is_loading()
+            for changes, rows, weights in taken:
+                if half_loaded or (
+                    changes in moved
+                    and (
+                        changes.take(rows).tobytes() != weights.tobytes()
+                        or changes.source.revision() != before[changes]
+                    )
+                ):
+                    changes.mark(rows)
+                    self._warn_if_never_steady(changes)
+                else:
+                    whole.append((changes, rows, weights))
+            if moved and len(whole) == len(taken):
+                self._unsteady_since = math.inf
+            return whole
+
+    def _warn_if_never_steady(self, changes: Changes) -> None:
+        now = time.monotonic()
+        if changes.table.dense:
+            self._unsteady_since = min(self._unsteady_since, now)
+        if now - self._unsteady_since > _WARN_AFTER:
+            self._unsteady_since = now
+            _log.warning(
+                "table %r is not being published, because its weights keep changing outside any step: "
+                "put each update inside `with mirror.step():`",
+                changes.table.name,
+            )
+
+
+def _most_rows(changes: Changes) -> int:
+    return max(_LOAD // changes.source.dimension, 1)

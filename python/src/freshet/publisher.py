@@ -53,6 +53,11 @@ class Receipt:
                 versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
         return versions
 
+    def settle(self) -> None:
+        """Waits until no part of the batch is on its way any more, whatever became of them, or for its deadline."""
+        self._owner.check("Receipt")
+        wait([pending for pending, _ in self._parts], seconds_until(self._deadline))
+
 
 class Publisher:
     """Publishes rows as one writer, given the address of one or more origin nodes. Safe for concurrent use.
@@ -158,8 +163,15 @@ class Publisher:
         deadline, parts = self._deadline(), []
         for group, rows in batch.split(self._partitions, len(self._lanes)):
             request = PublishToGroupRequest(group=group, stamp=self._stamp)
-            parts.append((self._push(request, batch.fill(request.rows, rows), deadline), rows))
+            part = Part(request, batch.fill(request.rows, rows), deadline, batch.withdrawn)
+            self._lanes[group].push(part)
+            parts.append((part.answer, rows))
         return Receipt(batch, parts, deadline)
+
+    def drop_withdrawn(self) -> None:
+        """Fails the unsent parts of withdrawn batches now, and not only when their turn comes."""
+        for lane in self._lanes:
+            lane.drop_withdrawn()
 
     def _open(self, writer: str) -> Stamp:
         """Moves the writer to a new epoch in every group.
@@ -170,14 +182,14 @@ class Publisher:
         if not 1 <= len(writer.encode()) <= 128:
             raise ValueError(f"writer is {writer!r}: give a name of 1 to 128 bytes")
         deadline = self._deadline()
-        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), 0, deadline), deadline).version)
+        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), deadline), deadline).version)
         requests = [PublishToGroupRequest(group=group, stamp=stamp) for group in range(len(self._lanes))]
-        for moved in [self._push(request, 0, deadline) for request in requests]:
+        for moved in [self._push(request, deadline) for request in requests]:
             _wait(moved, deadline)
         return stamp
 
-    def _push(self, request: PublishToGroupRequest, size: int, deadline: float) -> Future[PublishToGroupResponse]:
-        part = Part(request, size, deadline)
+    def _push(self, request: PublishToGroupRequest, deadline: float) -> Future[PublishToGroupResponse]:
+        part = Part(request, 0, deadline)
         self._lanes[request.group].push(part)
         return part.answer
 

@@ -6,18 +6,21 @@ them are old values or the optimizer's. So the rows are read from the shard itse
 
 import collections
 import contextlib
+import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 from torch import nn
 from torchrec.distributed import DistributedModelParallel
+from torchrec.distributed.fp_embeddingbag import ShardedFeatureProcessedEmbeddingBagCollection
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
+from torchrec.distributed.types import ShardedModule, ShardedTensor
 
 from freshet.changes import Changes
 from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
 from freshet.table import Table
-from freshet.torch.sources import Matrix, track_layers
+from freshet.torch.sources import Matrix, some_thread_is_loading, track_layers
 
 CONSUMER = "freshet"
 #: Other kernels keep a row's newest value in a cache, or have no matrix at all.
@@ -42,21 +45,35 @@ def attach(
     tracker = model.init_torchrec_delta_tracker(DeltaTrackerConfig(consumers=[CONSUMER]))
     if CONSUMER not in tracker.per_consumer_batch_idx:
         raise ValueError(f"the model's delta tracker does not know {CONSUMER!r}: add that to its consumers")
-    first = model._env.rank == 0
     tracked: list[tuple[str | None, Changes]] = []
+    layouts, shards = {}, []
     for name, source in tables.items():
         table = publisher.table(name)
         if table.dense == isinstance(source, str):
             raise TypeError(f"table {name!r}: give a module for a dense table, and a TorchRec table's name for another")
         if isinstance(source, str):
-            tracked += _track_shards(table, tracker, source, first)
-        elif first:
-            tracked.append((None, track_layers(table, source)))
-    changes = [changes for _, changes in tracked]
+            owner = _owner(tracker, source)
+            tracked += _track_shards(table, model, tracker, owner, source)
+            shards.append((owner, source, _addresses(owner, source)))
+        elif any(isinstance(part, ShardedModule) for part in source.modules()):
+            raise ValueError(f"the module for table {name!r} has sharded tables inside it: give only its dense part")
+        elif model._env.rank == 0:
+            changes, layout = track_layers(table, source)
+            tracked.append((None, changes))
+            layouts[changes] = layout
     mirror = TrackerMirror(
-        publisher, changes, every=every, dense_every=dense_every, initial=initial, on_published=on_published
+        publisher,
+        [changes for _, changes in tracked],
+        layouts,
+        some_thread_is_loading,
+        every=every,
+        dense_every=dense_every,
+        initial=initial,
+        on_published=on_published,
     )
-    mirror._tracker, mirror._tracked = tracker, tracked
+    mirror._tracker, mirror._tracked, mirror._shards = tracker, tracked, shards
+    mirror._start()
+    _mirrors.setdefault(tracker, []).append(mirror)
     return mirror
 
 
@@ -66,6 +83,8 @@ class TrackerMirror(Mirror):
     _tracker: Any
     #: Each shard, with the name under which the tracker reports all its changes, if it does.
     _tracked: list[tuple[str | None, Changes]]
+    #: Each table's collection and name, and where its weights were at the start.
+    _shards: list[tuple[Any, str, list[int]]]
 
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
@@ -74,34 +93,97 @@ class TrackerMirror(Mirror):
         try:
             yield
         finally:
-            looked_up = self._tracker.get_unique_ids(CONSUMER)
-            self._tracker.step()  # Lookups made after a read, in the same step of the tracker, are never reported.
-            for name, changes in self._tracked:
-                changes.notice_edits()  # A fused kernel's are not counted, so these are the trainer's own.
-                if name is None:
-                    changes.suspect_all()
-                elif name in looked_up:
-                    changes.mark(looked_up[name].cpu().numpy())
-            self._end_step()
+            try:
+                self._mark_step()
+            finally:
+                self._end_step()
+
+    def flush(self, timeout: float | None = 60) -> None:
+        for owner, name, addresses in self._shards:
+            if _addresses(owner, name) != addresses:
+                raise ValueError(f"table {name!r} was moved or sharded anew: attach a new mirror")
+        super().flush(timeout)
+
+    def _stop(self, linger: float) -> None:
+        _mirrors[self._tracker] = [mirror for mirror in _mirrors[self._tracker] if mirror is not self]
+        super()._stop(linger)
+
+    def _mark_step(self) -> None:
+        looked_up = _read_lookups(self._tracker)
+        for mirror in _mirrors[self._tracker]:
+            for name, changes in mirror._tracked:
+                for lookup in looked_up.get(name, ()):
+                    changes.mark(lookup.ids.cpu().numpy())
+        for name, changes in self._tracked:
+            if changes.table.dense:
+                continue
+            changes.notice_edits()  # A fused kernel's are not counted, so these are the trainer's own.
+            if name is None:
+                changes.suspect_all()
 
 
-def _track_shards(table: Table, tracker: Any, name: str, first: bool) -> list[tuple[str | None, Changes]]:
-    """Returns what this rank publishes of a TorchRec table."""
+#: The open mirrors of each tracker. They are one consumer, so whichever reads the lookups tells them all.
+_mirrors: weakref.WeakKeyDictionary[Any, list[TrackerMirror]] = weakref.WeakKeyDictionary()
+
+
+def _read_lookups(tracker: Any) -> Any:
+    """Returns each table's lookups since the last call. The tracker's own get_unique_ids fails if a table has none."""
+    read_up_to, end = tracker.per_consumer_batch_idx, tracker.curr_batch_idx + 1
+    lookups = tracker.store.get_indexed_lookups(read_up_to[CONSUMER], end)
+    read_up_to[CONSUMER] = end
+    if tracker._delete_on_read:
+        tracker.store.delete(up_to_idx=min(read_up_to.values()))
+    tracker.step()  # Lookups made after a read, in the same step of the tracker, are never reported.
+    return lookups
+
+
+def _owner(tracker: Any, name: str) -> Any:
+    """The collection that has a table."""
     owners = [module for module in tracker.get_tracked_modules().values() if name in module.module_sharding_plan]
     if len(owners) != 1:
         raise ValueError(f"the tracker follows {len(owners)} tables named {name!r}: give a name that one table has")
-    plan, path = owners[0].module_sharding_plan[name], tracker.table_to_fqn[name]
+    return owners[0]
+
+
+def _weight(owner: Any, name: str) -> Any:
+    return next(weight for key, weight in owner.state_dict().items() if key.endswith(f".{name}.weight"))
+
+
+def _addresses(owner: Any, name: str) -> list[int]:
+    weight = _weight(owner, name)
+    tensors = [shard.tensor for shard in weight.local_shards()] if isinstance(weight, ShardedTensor) else [weight]
+    return [tensor.data_ptr() for tensor in tensors]
+
+
+def _track_shards(
+    table: Table, model: DistributedModelParallel, tracker: Any, owner: Any, name: str
+) -> list[tuple[str | None, Changes]]:
+    """Returns what this rank publishes of a TorchRec table."""
+    wrappers = [
+        module
+        for module in model.module.modules()
+        if isinstance(module, ShardedModule) and module is not owner and owner in module.modules()
+    ]
+    for wrapper in wrappers:
+        if not isinstance(wrapper, ShardedFeatureProcessedEmbeddingBagCollection):
+            raise ValueError(
+                f"table {name!r} is inside a {type(wrapper).__name__}. With managed collisions or pruning its rows are "
+                "slots, which rankers cannot find by id: mirror a plain EmbeddingBagCollection or EmbeddingCollection"
+            )
+    plan, path = owner.module_sharding_plan[name], tracker.table_to_fqn[name]
     if plan.sharding_type not in ("table_wise", "row_wise", "table_row_wise", "data_parallel"):
         raise ValueError(f"table {name!r} is {plan.sharding_type}, so no rank has whole rows: shard it by table or row")
     if plan.compute_kernel not in _KERNELS:
         raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
-    weight = next(weight for key, weight in owners[0].state_dict().items() if key.endswith(f".{name}.weight"))
+    weight = _weight(owner, name)
     if plan.sharding_type == "data_parallel":  # Other ranks' lookups move its rows too.
-        return [(None, Changes(table, _matrix(weight, 0)))] if first else []
-    # The tracker credits a feature that several tables share to only one of them.
+        return [(None, Changes(table, _matrix(weight, 0)))] if model._env.rank == 0 else []
+    if not isinstance(weight, ShardedTensor):
+        raise ValueError(f"table {name!r} is a {type(weight).__name__}: shard the model without output_dtensor")
+    # The tracker credits a feature that several tables share to only one of them, and a wrapper goes round it.
     features = tracker.fqn_to_feature_names()
     uses = collections.Counter(feature for listed in features.values() for feature in listed)
-    exact = plan.compute_kernel != "dense" and all(uses[feature] == 1 for feature in features[path])
+    exact = not wrappers and plan.compute_kernel != "dense" and all(uses[feature] == 1 for feature in features[path])
     return [
         (path if exact else None, Changes(table, _matrix(shard.tensor, shard.metadata.shard_offsets[0])))
         for shard in weight.local_shards()
@@ -109,4 +191,6 @@ def _track_shards(table: Table, tracker: Any, name: str, first: bool) -> list[tu
 
 
 def _matrix(weight: Any, first_id: int) -> Matrix:
+    if not weight.is_floating_point():
+        raise ValueError(f"a table is stored as {weight.dtype}: train it in a floating-point type")
     return Matrix(lambda: weight, first_id)

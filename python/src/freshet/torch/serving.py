@@ -6,15 +6,16 @@ from torch.nn import functional
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
-from freshet.torch.sources import dense_tensors
+from freshet.torch.layout import LAYOUT_ID, Layout
 
 
 class _StandIn(nn.Module):
     #: Has no elements. Casting the model casts it, and rows take its type.
     _sample: torch.Tensor
 
-    def __init__(self, reader: Reader, table: str) -> None:
+    def __init__(self, reader: Reader, table: str, *, max_norm: float | None = None, norm_type: float = 2.0) -> None:
         super().__init__()
+        self.max_norm, self.norm_type = max_norm, norm_type
         if reader.table(table).dense:
             raise ValueError(f"table {table!r} is dense: use load_dense")
         self.reader, self.table, self.embedding_dim = reader, table, reader.table(table).dimension
@@ -29,16 +30,20 @@ class _StandIn(nn.Module):
 
 
 class Embedding(_StandIn):
-    """Stands in for nn.Embedding. A row that was never published is zeros."""
+    """Stands in for nn.Embedding. A row that was never published is zeros.
+
+    Give it the trainer's max_norm and norm_type. A step can take a row past that norm, and it is published so.
+    """
 
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         ids, places = torch.unique(input, return_inverse=True)
-        return functional.embedding(places, self._fetch(ids))
+        return functional.embedding(places, self._fetch(ids), max_norm=self.max_norm, norm_type=self.norm_type)
 
 
 class EmbeddingBag(_StandIn):
-    """Stands in for nn.EmbeddingBag, with the same options and arguments. A row that was never published is zeros.
+    """Stands in for nn.EmbeddingBag, with the same arguments. A row that was never published is zeros.
 
+    It has the options that affect a forward pass: give it the same as the trainer's.
     padding_idx is an id: it does not count from the end when negative, since a table has no end.
     """
 
@@ -47,11 +52,13 @@ class EmbeddingBag(_StandIn):
         reader: Reader,
         table: str,
         *,
+        max_norm: float | None = None,
+        norm_type: float = 2.0,
         mode: str = "mean",
         include_last_offset: bool = False,
         padding_idx: int | None = None,
     ) -> None:
-        super().__init__(reader, table)
+        super().__init__(reader, table, max_norm=max_norm, norm_type=norm_type)
         self.mode, self.include_last_offset, self.padding_idx = mode, include_last_offset, padding_idx
 
     def forward(
@@ -63,6 +70,8 @@ class EmbeddingBag(_StandIn):
             places,
             self._fetch(ids),
             offsets,
+            max_norm=self.max_norm,
+            norm_type=self.norm_type,
             mode=self.mode,
             per_sample_weights=per_sample_weights,
             include_last_offset=self.include_last_offset,
@@ -74,14 +83,25 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     """Copies into a module the dense weights of one like it, mirrored or imported, and returns their version.
 
     Call it as often as they should be fresh, but not while another thread runs the module.
+    If it raises, the module is as it was.
     """
-    rows, tensors = reader.lookup(table, [0]), dense_tensors(module)
+    layout = Layout(module)
+    layout.check("the module")
+    rows, tensors = reader.lookup(table, [0]), layout.tensors
     if not rows.found[0]:
         raise FreshetError(f"the region has no weights of table {table!r} yet: try again once a trainer has published")
     weights, sizes = torch.from_numpy(rows.weights()[0]), [tensor.numel() for tensor in tensors]
     if len(weights) != sum(sizes):
         raise ValueError(
-            f"table {table!r} has {len(weights)} weights, and the module {sum(sizes)}: build it as the trainer does"
+            f"table {table!r} has {len(weights)} weights, and the module {sum(sizes)}: build it as the trainer does, "
+            "with a freshet.torch.Embedding or EmbeddingBag for each embedding that has a table of its own"
+        )
+    described = reader.lookup(table, [LAYOUT_ID])
+    if described.found[0] and layout.contradicts(described.weights()[0]):
+        raise ValueError(
+            f"table {table!r} was mirrored from a module whose tensors have other names or shapes, or whose integer "
+            "buffers have other values: build it as the trainer does. "
+            f"If its weights were imported since, delete its row {LAYOUT_ID}"
         )
     with torch.no_grad():
         for tensor, piece in zip(tensors, torch.split(weights, sizes), strict=True):

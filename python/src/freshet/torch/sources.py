@@ -1,15 +1,20 @@
 """A model's weights, as a mirror reads them."""
 
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Collection
+from types import FrameType
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import nn
+from torch.nn.utils import parametrize
 
 from freshet.arrays import Positions, as_numpy
+from freshet.batch import Batch
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
+from freshet.torch.layout import Layout, check_plain
 
 
 class Matrix:
@@ -18,7 +23,15 @@ class Matrix:
     def __init__(self, weight: Callable[[], torch.Tensor], first_id: int = 0) -> None:
         self._weight = weight
         self.first_id = first_id
-        self.rows, self.dimension = weight().shape
+        _, self.dimension = weight().shape
+
+    def count_rows(self) -> int:
+        shape = tuple(self._weight().shape)
+        if shape[1:] != (self.dimension,):
+            raise ValueError(
+                f"an embedding of dimension {self.dimension} now has the shape {shape}: give it a new table"
+            )
+        return shape[0]
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
         weight = self._weight().detach()
@@ -27,46 +40,85 @@ class Matrix:
     def revision(self) -> Revision:
         # The last one is held until now, or a weight that is replaced or computed could get its address.
         self._last = self._weight().detach()
-        return Revision(self._last.data_ptr(), self._last._version)  # autograd counts every edit in place
+        return Revision(self._last.data_ptr(), _edits(self._last))
 
 
 class Layers:
     """A module's dense weights as the one row 0, so that hosts swap them all together."""
 
-    first_id, rows = 0, 1
+    first_id = 0
 
-    def __init__(self, module: nn.Module) -> None:
-        self._module = module
-        self.dimension = sum(tensor.numel() for tensor in dense_tensors(module))
+    def __init__(self, table: str, module: nn.Module, mirrored: Collection[nn.Module]) -> None:
+        self._table, self._module, self._mirrored = table, module, mirrored
+        self.layout = Layout(module, mirrored)
+        self.layout.check(f"the module for table {table!r}")
+        self.dimension = self.layout.size
+
+    def count_rows(self) -> int:
+        if Layout(self._module, self._mirrored).digest != self.layout.digest:
+            raise ValueError(
+                f"the module for table {self._table!r} has gained, lost or reshaped a tensor, or changed an integer "
+                "buffer, which a layer cannot carry: attach a new mirror, and register with persistent=False "
+                "any buffer that rankers do not need"
+            )
+        return 1
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
-        return np.concatenate([as_numpy(tensor).ravel() for tensor in dense_tensors(self._module)])[np.newaxis]
+        return np.concatenate([as_numpy(tensor).ravel() for tensor in self._tensors()])[np.newaxis]
 
     def revision(self) -> Revision:
-        """Layers are compared in every round, since not all their edits are counted."""
-        return Revision(0, 0)
+        tensors = self._tensors()
+        return Revision(tuple(tensor.data_ptr() for tensor in tensors), sum(map(_edits, tensors)))
+
+    def _tensors(self) -> list[torch.Tensor]:
+        return Layout(self._module, self._mirrored).tensors
 
 
-def track_layers(table: Table, module: nn.Module) -> Changes:
-    layers = Layers(module)
+def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, Batch]:
+    """Returns the layers' changes, and the row that describes them. The embeddings in mirrored are left out."""
+    layers = Layers(table.name, module, mirrored)
     if layers.dimension == 0 or table.format.width(layers.dimension) > MAX_LAYER_BYTES:
         raise ValueError(
-            f"table {table.name!r} is dense, and its module has {layers.dimension} weights outside embeddings: "
-            "give each dense table a module with some, and at most 64 MiB"
+            f"table {table.name!r} is dense, and its module has {layers.dimension} weights: give each dense table a "
+            "module with some, and at most 64 MiB. An embedding inside it counts, unless it has a table of its own"
         )
-    return Changes(table, layers)
+    return Changes(table, layers), layers.layout.row(table)
 
 
-def dense_tensors(module: nn.Module) -> list[torch.Tensor]:
-    """The floating-point tensors of a module's state dict, apart from those of embeddings.
+def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
+    """Refuses a module whose rows are not, at all times, those of its weight."""
+    what = f"the module for table {table.name!r}"
+    state = dict(module.named_parameters()) | dict(module.named_buffers())
+    if not parametrize.is_parametrized(module, "weight"):
+        if "weight" not in state:
+            raise ValueError(
+                f"{what} computes its weight only in a forward pass, as with prune or the old weight_norm: "
+                "use torch.nn.utils.parametrize"
+            )
+        if others := [name for name, _ in module.named_parameters() if name != "weight"]:
+            raise ValueError(f"{what} also trains {others}, which no row would carry: fold them into its weight")
+    check_plain(module.weight, f"the weight of {what}")
+    if module.weight.dim() != 2 or not module.weight.is_floating_point():
+        raise ValueError(
+            f"the weight of {what} is not a floating-point matrix: mirror a module that has its whole rows"
+        )
+    return Changes(table, Matrix(lambda: module.weight))
 
-    They are in the order of their names, in which `freshet import` joins them too.
+
+def _edits(tensor: torch.Tensor) -> int:
+    """Autograd counts edits in place, apart from those of fused kernels and those through .data."""
+    return 0 if tensor.is_inference() else tensor._version
+
+
+def some_thread_is_loading() -> bool:
+    """Whether a checkpoint may be half way in.
+
+    Hooks could tell too, but would be copied and pickled with the model, and miss the end of a load that raises.
     """
-    named = {
-        f"{path}.{name}" if path else name: tensor
-        for path, part in module.named_modules()
-        if not isinstance(part, nn.Embedding | nn.EmbeddingBag)
-        for name, tensor in (*part.named_parameters(recurse=False), *part.named_buffers(recurse=False))
-        if tensor.is_floating_point() and name not in part._non_persistent_buffers_set
-    }
-    return [named[name] for name in sorted(named)]
+    for innermost in sys._current_frames().values():
+        frame: FrameType | None = innermost
+        while frame:
+            if frame.f_code.co_name == "load_state_dict":
+                return True
+            frame = frame.f_back
+    return False

@@ -1,19 +1,22 @@
 """Finds the rows that an optimizer moves."""
 
+import contextlib
 import functools
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, TypeVar, cast
 
 import torch
 from torch import nn
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from freshet.changes import Changes
 from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
-from freshet.torch.sources import Matrix, track_layers
+from freshet.torch.sources import some_thread_is_loading, track_embedding, track_layers
 
 _Embedding = nn.Embedding | nn.EmbeddingBag
+_Hook = TypeVar("_Hook", bound=Callable[..., None])
 
 
 def attach(
@@ -29,67 +32,167 @@ def attach(
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
     An nn.Embedding or nn.EmbeddingBag gives a row for each index, at most once in every seconds. Any module can be
-    listed under a dense table, and gives its weights outside embeddings at most once in dense_every seconds.
+    listed under a dense table, and gives its weights at most once in dense_every seconds, apart from those of
+    embeddings that are listed too. A module that cannot be followed is a ValueError.
     All rows are published at the start, unless initial is false because the cluster already has them.
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
     """
-    tables, embeddings = [], []
+    tables, layouts, embeddings = [], {}, []
+    mirrored = [module for name, module in modules.items() if not publisher.table(name).dense]
     for name, module in modules.items():
         table = publisher.table(name)
         if table.dense:
-            tables.append(track_layers(table, module))
+            changes, layout = track_layers(table, module, mirrored)
+            layouts[changes] = layout
         elif isinstance(module, _Embedding):
-            tables.append(Changes(table, Matrix(functools.partial(getattr, module, "weight"))))
-            embeddings.append((module, tables[-1]))
+            changes = track_embedding(table, module)
+            embeddings.append((module, changes))
         else:
             raise TypeError(f"table {name!r} is not dense: give it an nn.Embedding or nn.EmbeddingBag")
-    listed = [optimizers] if isinstance(optimizers, Optimizer) else optimizers
-    for module, changes in embeddings:
-        if initial and not module.sparse:
-            changes.suspect_all()  # so that the first comparison has something to compare with
+        tables.append(changes)
+    listed = [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers)
     mirror = OptimizerMirror(
-        publisher, tables, every=every, dense_every=dense_every, initial=initial, on_published=on_published
+        publisher,
+        tables,
+        layouts,
+        some_thread_is_loading,
+        every=every,
+        dense_every=dense_every,
+        initial=initial,
+        on_published=on_published,
     )
-    mirror._follow(listed, embeddings)
+    mirror._follow(listed, list(modules.values()), embeddings)
     return mirror
 
 
+def _untraced(hook: _Hook) -> _Hook:
+    """An optimizer's step may be compiled, and locks cannot be."""
+    return cast(_Hook, torch.compiler.disable(hook))  # type: ignore[no-untyped-call]
+
+
 class OptimizerMirror(Mirror):
-    """A mirror whose steps are those of some optimizers."""
+    """A mirror whose steps are those of the optimizers that train its modules."""
 
-    def _follow(self, optimizers: Sequence[Optimizer], embeddings: list[tuple[_Embedding, Changes]]) -> None:
-        self._embeddings = embeddings
-        self._hooks = [optimizer.register_step_pre_hook(self._before) for optimizer in optimizers]
-        self._hooks += [optimizer.register_step_post_hook(self._after) for optimizer in optimizers]
-
-    def _stop(self) -> None:
-        super()._stop()
-        for hook in self._hooks:
-            hook.remove()
-
-    def _before(self, *_: object) -> None:
+    @contextlib.contextmanager
+    def step(self) -> Iterator[None]:
+        """Put an update that no optimizer makes inside one, so that half of it is never published."""
         self._begin_step()
+        self._by_hand += 1
+        try:
+            yield
+        finally:
+            self._by_hand -= 1
+            for _, changes in self._embeddings:
+                changes.suspect_all()
+            if not self._by_hand:
+                self._end_step()
 
+    def _follow(
+        self, optimizers: list[Optimizer], modules: list[nn.Module], embeddings: list[tuple[_Embedding, Changes]]
+    ) -> None:
+        self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
+        self._by_hand = 0  # how many blocks of step are open
+        self._stepper: Optimizer | None = None  # whose step began last, apart from those inside a listed one's
+        self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
+        self._hooks = contextlib.ExitStack()
+        try:
+            for optimizer in optimizers:
+                if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers skip Optimizer.__init__.
+                    self._hooks.enter_context(optimizer.register_step_pre_hook(self._before))
+                    self._hooks.enter_context(optimizer.register_step_post_hook(self._after))
+                elif not isinstance(optimizer, Optimizer):
+                    raise TypeError(f"got a {type(optimizer).__name__} among the optimizers: give only optimizers")
+            # A wrapper may take hooks and never call them, and the optimizer inside it is not listed.
+            _hook_all_optimizers()
+            _open_mirrors.append(self)
+            self._hooks.callback(_open_mirrors.remove, self)
+            self._start()
+        except BaseException:
+            self._hooks.close()
+            raise
+
+    def _stop(self, linger: float) -> None:
+        self._hooks.close()
+        super()._stop(linger)
+
+    @_untraced
+    def _before_any(self, optimizer: Optimizer, *arguments: Any) -> None:
+        inside_listed = self._stepping and self._stepper in self._listed
+        if optimizer in self._listed or inside_listed:
+            return
+        ours = {weight for module in self._modules for weight in module.parameters()}
+        if any(weight in ours for group in optimizer.param_groups for weight in group["params"]):
+            self._before(optimizer, *arguments)
+
+    @_untraced
+    def _after_any(self, optimizer: Optimizer) -> None:
+        if optimizer is self._stepper and optimizer not in self._listed:
+            self._after(optimizer)
+
+    @_untraced
+    def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        self._begin_step()
+        self._stepper = optimizer
+        closure = any(callable(argument) for argument in (*args, *kwargs.values()))
+        self._had_gradient = {
+            changes for module, changes in self._embeddings if closure or _gradient(module) is not None
+        }
+
+    @_untraced
     def _after(self, optimizer: Optimizer, *_: object) -> None:
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
-        groups = {weight: group for group in optimizer.param_groups for weight in group["params"]}
-        for module, changes in self._embeddings:
-            gradient = module.weight.grad
-            if module.weight not in groups or gradient is None:
-                changes.notice_edits()
-            elif _moves_only_its_rows(gradient, optimizer, groups[module.weight]) and changes.edited_once():
-                changes.mark(gradient._indices()[0].cpu().numpy())
-            else:
-                changes.suspect_all()
-        self._end_step()
+        try:
+            groups = {weight: group for group in optimizer.param_groups for weight in group["params"]}
+            for module, changes in self._embeddings:
+                gradient, group = _gradient(module), groups.get(module.weight)
+                if group is None or (gradient is None and changes not in self._had_gradient):
+                    changes.notice_edits()
+                elif (
+                    gradient is not None and _moves_only_its_rows(gradient, optimizer, group) and changes.edited_once()
+                ):
+                    changes.mark(gradient._indices()[0].cpu().numpy())
+                else:
+                    changes.suspect_all()
+        finally:
+            self._stepper = None
+            if not self._by_hand:
+                self._end_step()
+
+
+_open_mirrors: list[OptimizerMirror] = []
+
+
+@functools.cache
+def _hook_all_optimizers() -> None:
+    """The hooks stay for good: removing one would break a step that another thread is in."""
+
+    def before(optimizer: Optimizer, *arguments: Any) -> None:
+        for mirror in tuple(_open_mirrors):
+            mirror._before_any(optimizer, *arguments)
+
+    def after(optimizer: Optimizer, *_: object) -> None:
+        for mirror in tuple(_open_mirrors):
+            mirror._after_any(optimizer)
+
+    register_optimizer_step_pre_hook(before)
+    register_optimizer_step_post_hook(after)
+
+
+def _gradient(module: _Embedding) -> torch.Tensor | None:
+    weight = module.weight
+    return weight.grad if weight.is_leaf else None
 
 
 def _moves_only_its_rows(gradient: torch.Tensor, optimizer: Optimizer, group: dict[str, Any]) -> bool:
-    """Momentum and weight decay move rows that a batch never touched, and an unknown optimizer may."""
+    """Momentum and weight decay move rows that a batch never touched, and an unknown optimizer may.
+
+    An empty gradient may have been cleared by a hook, after the step had used it.
+    """
     return (
         gradient.is_sparse
+        and gradient._nnz() > 0
         and type(optimizer) in (SGD, Adagrad, SparseAdam)
         and not group.get("momentum")
         and not group.get("weight_decay")

@@ -1,0 +1,109 @@
+"""Where each of a module's tensors lies in the one row that carries them all."""
+
+import functools
+import itertools
+from collections.abc import Collection
+
+import numpy as np
+import torch
+import xxhash
+from numpy.typing import NDArray
+from torch import nn
+
+from freshet.batch import Batch
+from freshet.grid import Grid
+from freshet.table import Table
+
+#: The id of the row that describes row 0 of a dense table. It has 128 weights, which are 0 or 1 so that any format
+#: holds them: the 64 bits of row 0's length, and then the 64 of its layout's digest.
+LAYOUT_ID = 2**63 - 1
+#: What torch.compile and DistributedDataParallel add to names. A ranker need not be wrapped as its trainer is.
+_WRAPPERS = ("_orig_mod", "module")
+
+
+class Layout:
+    """The floating-point tensors of a module's state dict, apart from those of the embeddings in mirrored.
+
+    They are in the order of their names, in which `freshet import` joins them too. One with several names comes once,
+    under the least, which is the one that safetensors keeps.
+    """
+
+    def __init__(self, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> None:
+        self._module = module
+        self._named: dict[str, torch.Tensor] = {}
+        self._left_out: list[torch.Tensor] = []
+        self._collect(module, "", mirrored)
+        self._names: dict[torch.Tensor, list[str]] = {}  # Tensors hash by identity.
+        for name in sorted(self._named):
+            self._names.setdefault(self._named[name], []).append(name)
+        self.tensors = [tensor for tensor in self._names if tensor.is_floating_point()]
+
+    def _collect(self, module: nn.Module, prefix: str, mirrored: Collection[nn.Module]) -> None:
+        if module in mirrored:
+            self._left_out += [*module.parameters(), *module.buffers()]
+            return
+        for name, tensor in (*module._parameters.items(), *module._buffers.items()):
+            if tensor is not None and name not in module._non_persistent_buffers_set:
+                self._named[prefix + name] = tensor
+        for name, child in list(module._modules.items()):
+            if child is not None:
+                self._collect(child, f"{prefix}{name}.", mirrored)
+
+    @property
+    def size(self) -> int:
+        return sum(tensor.numel() for tensor in self.tensors)
+
+    def check(self, what: str) -> None:
+        """Refuses a module with state that a row of weights cannot carry."""
+        for name, tensor in self._named.items():
+            check_plain(tensor, f"{name} of {what}")
+            if tensor.is_complex() or (isinstance(tensor, nn.Parameter) and not tensor.is_floating_point()):
+                raise ValueError(f"{name} of {what} is {tensor.dtype}: keep its weights as real floating-point numbers")
+        known = {id(tensor) for tensor in (*self._named.values(), *self._left_out)}
+        for name, value in self._module.state_dict(keep_vars=True).items():
+            if id(value) not in known and value is not None:
+                raise ValueError(
+                    f"{name} of {what} is neither a parameter nor a buffer, as in a quantized or sharded module: "
+                    "give a module whose state is all of those kinds"
+                )
+
+    @functools.cached_property
+    def digest(self) -> int:
+        """Equal for two modules only if each weight of the row means the same in both.
+
+        Integer buffers, such as masks and permutations, do not travel, so they must be equal too. A single integer is
+        taken for a counter, such as BatchNorm's, and may differ.
+        """
+        paths = {name: [part for part in name.split(".") if part not in _WRAPPERS] for name in self._named}
+        # A tower may be given alone, or inside its model, so what all names begin with does not count.
+        levels = zip(*paths.values(), strict=False)
+        shared = len(list(itertools.takewhile(lambda parts: len(set(parts)) == 1, levels)))
+        digest = xxhash.xxh3_64()
+        for tensor, names in self._names.items():
+            if tensor.is_floating_point() or tensor.numel() > 1:
+                digest.update(repr(([paths[name][shared:] for name in names], tuple(tensor.shape))).encode())
+                if not tensor.is_floating_point():
+                    digest.update(tensor.cpu().long().numpy().tobytes())
+        return digest.intdigest()
+
+    def row(self, table: Table) -> Batch:
+        """The row LAYOUT_ID."""
+        return Batch.writing(table, [LAYOUT_ID], self._bits().astype(np.float32), None, Grid(), bulk=True)
+
+    def contradicts(self, row: NDArray[np.float32]) -> bool:
+        """Whether the weights of a row LAYOUT_ID describe another module of this size.
+
+        One for another size is left from an earlier module, and says nothing of weights that were imported since.
+        """
+        theirs, ours = row > 0.5, self._bits()
+        return np.array_equal(theirs[:64], ours[:64]) and not np.array_equal(theirs, ours)
+
+    def _bits(self) -> NDArray[np.uint8]:
+        return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
+
+
+def check_plain(tensor: torch.Tensor, what: str) -> None:
+    if nn.parameter.is_lazy(tensor) or tensor.is_meta:
+        raise ValueError(f"{what} has no values yet: initialise the module first")
+    if type(tensor.detach()) is not torch.Tensor or tensor.layout != torch.strided or tensor.is_quantized:
+        raise ValueError(f"{what} is sharded, sparse or quantized: give a module with plain tensors")

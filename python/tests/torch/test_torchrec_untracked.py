@@ -1,0 +1,47 @@
+"""Models whose changes TorchRec's tracker does not report to a mirror."""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+from freshet.local import Cluster
+
+REFUSED = 3
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster([{"name": name, "format": "fp32", "dimension": 8} for name in ("one", "two")]) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("case", ["control", "managed_collisions", "skipped_batch"])
+def test_trained_rows_are_published_or_the_model_is_refused(cluster, reader, tmp_path, case):
+    script = Path(__file__).with_name("torchrec_untracked.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    ended = subprocess.run([sys.executable, script, case, tmp_path, *cluster.origin_addresses], env=loopback)
+    if ended.returncode == REFUSED and case == "managed_collisions":
+        return
+    assert ended.returncode == 0
+    trained, deadline = torch.load(tmp_path / "trained.pt"), time.monotonic() + 15
+    while True:
+        wrong = {
+            name: int(np.count_nonzero((reader.lookup(name, range(len(rows))).weights() != rows.numpy()).any(axis=1)))
+            for name, rows in trained.items()
+        }
+        if not any(wrong.values()) or time.monotonic() > deadline:
+            break
+        time.sleep(0.2)
+    assert wrong == {"one": 0, "two": 0}
+
+
+def test_two_mirrors_of_one_model_both_hear_of_its_lookups(cluster, tmp_path):
+    script = Path(__file__).with_name("torchrec_two_mirrors.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
