@@ -52,6 +52,7 @@ func passOn(caller freshetv1.PublishService_PublishToGroupServer, first *freshet
 			return nil
 		}
 		if err != nil {
+			caller.SetTrailer(onward.Trailer()) // says which request was refused
 			return err
 		}
 		if err := caller.Send(answer); err != nil {
