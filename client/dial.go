@@ -29,7 +29,7 @@ func TLS(folder string) (grpc.DialOption, error) {
 }
 
 func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
-	return trust.Dial(role, address, connectPatience, options...)
+	return trust.Dial(role, address, connectPatience, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers))...)
 }
 
 func addressOf(connection *grpc.ClientConn) string {

@@ -216,7 +216,7 @@ func checkRegion(got, want string) error {
 func hostError(connection *grpc.ClientConn, err error) error {
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*freshetv1.NotReady); ok {
-			return &NotReadyError{Host: refusal.Host, Reason: refusal.Reason, Age: refusal.Age.AsDuration()}
+			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration()}
 		}
 	}
 	return fmt.Errorf("host %s: %w", addressOf(connection), err)

@@ -226,9 +226,6 @@ func TestOneHostsBadAddressStopsNoReader(t *testing.T) {
 
 // What a host says of itself reaches the operator's terminal.
 func TestAHostWritesNoControlCodesToTheOperatorsTerminal(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe")
 	const forged = "\x1b[2J\x1b[HAll is well.\n\x1b[8m"
 	c.reportAs("thief", "127.0.0.1:1", &report.Host{ShardCount: 1, Refusal: forged, CountedBy: c.Relays["europe"][0].Name})

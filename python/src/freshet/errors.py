@@ -3,8 +3,16 @@
 import grpc
 
 
+def printable(text: str) -> str:
+    """Replaces control codes, with which a stolen host could clear a terminal or forge a line of a log."""
+    return "".join(character if character.isprintable() else " " for character in text)
+
+
 class FreshetError(Exception):
     """The cluster refused a call, or could not answer it."""
+
+    def __str__(self) -> str:
+        return printable(super().__str__())
 
 
 class FencedError(FreshetError):
@@ -16,8 +24,8 @@ class NotReadyError(FreshetError):
 
     def __init__(self, host: str, reason: str, age: float) -> None:
         super().__init__(host, reason, age)
-        self.host = host
-        self.reason = reason
+        self.host = printable(host)
+        self.reason = printable(reason)
         #: How many seconds behind the host may be, or zero if it cannot tell.
         self.age = age
 
