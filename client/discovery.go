@@ -39,7 +39,8 @@ type server struct {
 	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
 
 	// Only discovery touches these.
-	shard  span
+	// shards has all that the latest listings of its address gave. Any host can list another's address, so none may replace another.
+	shards []span
 	listed time.Time
 }
 
@@ -99,8 +100,12 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 			continue
 		}
 		server.ready.Store(ready[address])
-		for p := server.shard.first; p < server.shard.end && int(p) < len(view.holders); p++ {
-			view.holders[p] = append(view.holders[p], server)
+		for _, shard := range server.shards {
+			for p := shard.first; p < shard.end && int(p) < len(view.holders); p++ {
+				if held := view.holders[p]; len(held) == 0 || held[len(held)-1] != server {
+					view.holders[p] = append(held, server)
+				}
+			}
 		}
 	}
 	return view, nil
@@ -177,7 +182,12 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions(), region: description.Site}
 		}
 		server := d.servers[host.Address]
-		server.shard, server.listed = shardOf(host, int(description.Partitions)), now
+		if !server.listed.Equal(now) {
+			server.shards, server.listed = nil, now
+		}
+		if shard := shardOf(host, int(description.Partitions)); !slices.Contains(server.shards, shard) {
+			server.shards = append(server.shards, shard)
+		}
 		ready[host.Address] = ready[host.Address] || host.Ready
 	}
 	return nil

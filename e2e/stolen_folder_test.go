@@ -140,9 +140,6 @@ func TestAHostsReportsOfReadsStopNoOtherHost(t *testing.T) {
 
 // docs/security.md: "Established feeds and Raft are never evicted".
 func TestAHostCannotEndAnotherHostsFeeds(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, trainer := startToBeRobbed(t, "europe")
 	defer c.inBackground(func() error { return trainer.change(c.ctx, 10) })()
 	victim := c.Hosts[0] // Describe, which a host may call, gives its name and address
@@ -184,9 +181,6 @@ func (c cluster) reportAs(name, address string, said *report.Host) {
 
 // The thief answers no lookup. It says that the honest nodes' addresses, the relays' too, hold no partition.
 func TestAHostCannotHideOtherHostsFromReaders(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe")
 	reader := c.reader("europe")
 	lookUp := func() error {

@@ -30,17 +30,19 @@ const MaxHosts = 8192
 
 var errTooManyHosts = fmt.Errorf("this relay already feeds %d hosts; add relays to the region, or find what connects under so many names", MaxHosts)
 
-// peerKey is a node's identity across its restarts. Each has one session at a time.
+// peerKey is a relay's or an origin node's identity across its restarts, and a host's for one run. Each has one session at a time.
 type peerKey struct {
 	role                replica.Role // so that a host, which names itself, cannot end a relay's session
 	name, site, address string
+	incarnation         uint64
 }
 
-// keyOf tells hosts apart by their addresses too, since nothing makes their names unique. Other nodes' certificates do.
+// keyOf tells hosts apart by their incarnations, which only their relays hear. Any host could give another's
+// name and address, and so end its session. The session of a host that has restarted ends by its silence.
 func keyOf(remote replica.Identity) peerKey {
 	key := peerKey{role: remote.Role, name: remote.Name, site: remote.Site}
 	if remote.Role == replica.Host {
-		key.address = remote.Address
+		key.address, key.incarnation = remote.Address, remote.Incarnation
 	}
 	return key
 }

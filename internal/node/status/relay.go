@@ -63,11 +63,7 @@ func (r *Relay) Hosts() []*freshetv1.Host {
 func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, peer := range state.Peers {
-		if said := (&report.Host{}); receive(peer, replica.Host, said) {
-			r.hosts.hear(now-peer.ReportAge, peer.Name, peer.Address, said)
-		}
-	}
+	r.hosts.hearAll(now, r.node.Self.Name, state.Peers)
 	audits := r.audits.observe(now, state.Copies)
 	if r.serving != nil {
 		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits))

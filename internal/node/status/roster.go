@@ -2,11 +2,13 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -26,9 +28,33 @@ type member struct {
 	address string
 	report  *report.Host
 	heard   time.Duration
+	// namesake says that it gives the name of another that is connected, and is listed under a number.
+	namesake bool
 }
 
 func (m *member) lost(now time.Duration) bool { return now-m.heard > staleReport }
+
+// hearAll takes the reports of the hosts that are connected to a relay. Hosts choose their own names, so none may replace
+// another's report, or the relay's. Of several under one name the first keeps it, and the rest are listed only while they are connected.
+func (r roster) hearAll(now time.Duration, relay string, peers []replica.PeerStatus) {
+	maps.DeleteFunc(r, func(_ string, m *member) bool { return m.namesake })
+	taken := map[string]bool{relay: true}
+	for i, peer := range peers {
+		said := &report.Host{}
+		if !receive(peer, replica.Host, said) {
+			continue
+		}
+		name := peer.Name
+		for taken[name] {
+			name = fmt.Sprintf("%s (%d)", name, i)
+		}
+		taken[name] = true
+		r.hear(now-peer.ReportAge, name, peer.Address, said)
+		if listed := r[name]; listed != nil {
+			listed.namesake = name != peer.Name
+		}
+	}
+}
 
 // hear takes a host's report, unless its shard makes no sense.
 func (r roster) hear(at time.Duration, name, address string, said *report.Host) {

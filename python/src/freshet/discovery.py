@@ -1,7 +1,7 @@
 """Learns a region's hosts from its relays."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,8 @@ class Host:
     region: str  # of the relay that first listed it
     ready: bool = False  # by a relay's latest word
     avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
-    partitions: range = range(0)
+    #: All that the latest listings of its address gave. Any host can list another's address, so none replaces another.
+    shards: set[range] = field(default_factory=set)
     listed: float = 0
 
 
@@ -63,6 +64,7 @@ class Discovery:
             return self.refresh(timeout)  # Relays of other clusters now refuse to answer.
         first = descriptions[0]
         tables: dict[str, Table] = {}
+        now = time.monotonic()
         for description in descriptions:
             if (description.site, description.fingerprint) != (first.site, first.fingerprint):
                 raise FreshetError(
@@ -70,7 +72,7 @@ class Discovery:
                     "list one region's relays"
                 )
             tables |= tables_of(description)  # a new table may not have reached every relay
-            self._learn(description)
+            self._learn(description, now)
         if len(self._relays) > known:
             return self.refresh(timeout)
         self._forget_removed_relays(descriptions)
@@ -102,7 +104,7 @@ class Discovery:
     def _nodes(self) -> list[Node]:
         return [*self._relays.values(), *(host.node for host in self._hosts.values())]
 
-    def _learn(self, description: DescribeResponse) -> None:
+    def _learn(self, description: DescribeResponse, now: float) -> None:
         for relay in description.relays:
             if relay.address not in self._relays:
                 self._relays[relay.address] = Node(relay.address, "relay", self._current, self._pin)
@@ -111,16 +113,17 @@ class Discovery:
                 node = Node(listed.address, "host", self._current, self._pin)
                 self._hosts[listed.address] = Host(node, description.site)
             host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
-            host.listed = time.monotonic()
+            if host.listed != now:
+                host.shards, host.listed = set(), now
             if index < count:
                 total = description.partitions
-                host.partitions = range(index * total // count, (index + 1) * total // count)
+                host.shards.add(range(index * total // count, (index + 1) * total // count))
 
     def _routes(self, tables: dict[str, Table], partitions: int) -> Routes:
         holders: list[list[Host]] = [[] for _ in range(partitions)]
         for _, host in sorted(self._hosts.items()):
-            for hosts in holders[host.partitions.start : host.partitions.stop]:
-                hosts.append(host)
+            for partition in set().union(*host.shards):
+                holders[partition].append(host)
         distinct: dict[tuple[Host, ...], int] = {}
         places = [distinct.setdefault(tuple(hosts), len(distinct)) for hosts in holders]
         return Routes(tables, list(distinct), np.array(places, np.uint16))
