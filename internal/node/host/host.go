@@ -30,6 +30,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -67,6 +68,8 @@ type host struct {
 	directory     *directory
 	// node is nil until a relay has described the cluster.
 	node atomic.Pointer[regional.Node]
+	// ownRelays is those of its shard, as followRelays last found them.
+	ownRelays atomic.Pointer[[]link.Remote]
 }
 
 // Run runs a host until ctx ends, and returns nil after a clean stop.
@@ -160,7 +163,7 @@ func (h *host) joinAndRun(ctx context.Context) error {
 		return nil
 	})
 	tasks.Go(func() error {
-		status.ReportHost(ctx, node.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready)
+		status.ReportHost(ctx, node.Monitor(h.directory.Trouble), h.options.Shard, h.lookups.Ready, h.isOwnRelay)
 		return nil
 	})
 	return tasks.Wait()

@@ -2,9 +2,12 @@ package host
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -17,21 +20,62 @@ import (
 // followRelaysEvery is how often a host looks for news of its relays.
 const followRelaysEvery = 250 * time.Millisecond
 
+// A host that has had none of its relays for orphanedAfter also connects to standIns relays of other
+// shards. It takes no rows from them. They list it, so that readers find it for as long as it can answer.
+const (
+	orphanedAfter = time.Second
+	standIns      = 2
+	// standInPatience is how long it tries those before it chooses others.
+	standInPatience = 5 * time.Second
+)
+
 // followRelays keeps the host connected to the relays of its shard until ctx ends.
 func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 	var recorded *catalog.Catalog
 	var described *freshetv1.DescribeResponse
+	var own, others, dialled []link.Remote
+	fedAt, choseAt := clock.Now(), time.Duration(0)
 	for running := true; running; running = clock.Sleep(ctx, followRelaysEvery) {
+		now, peers := clock.Now(), node.Replica.Peers()
 		newRecorded, newDescribed := node.Replica.Catalog(), h.directory.description.Load()
-		// Relays that were all replaced while the host was away cannot tell it so. Any other relay can.
-		if recorded != nil && newRecorded.Revision != recorded.Revision || len(node.Replica.Peers()) == 0 {
-			h.directory.askSoon()
-		}
+		hasNews := recorded != nil && newRecorded.Revision != recorded.Revision
 		if newRecorded != recorded || newDescribed != described {
 			recorded, described = newRecorded, newDescribed
-			node.Exchange.SetPeers(relaysToDial(h.options.Shard, recorded, described))
+			own = relaysToDial(h.options.Shard, recorded, described)
+			h.ownRelays.Store(new(own))
+		}
+		isFed := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return h.isOwnRelay(peer.Remote.Name) })
+		// Relays that were all replaced while the host was away cannot tell it so. Any other relay can.
+		if hasNews || !isFed {
+			h.directory.askSoon()
+		}
+		switch {
+		case isFed:
+			fedAt, others = now, nil
+		case now-fedAt > orphanedAfter && len(peers) == 0 && (others == nil || now-choseAt > standInPatience):
+			others, choseAt = h.chooseStandIns(described), now
+		}
+		others = slices.DeleteFunc(others, func(relay link.Remote) bool { return h.isOwnRelay(relay.Name) })
+		if wanted := slices.Concat(own, others); !slices.Equal(wanted, dialled) {
+			dialled = wanted
+			node.Exchange.SetPeers(wanted)
 		}
 	}
+}
+
+// isOwnRelay reports whether a relay holds any of the host's partitions.
+func (h *host) isOwnRelay(name string) bool {
+	own := h.ownRelays.Load()
+	return own != nil && slices.ContainsFunc(*own, func(relay link.Remote) bool { return relay.Name == name })
+}
+
+func (h *host) chooseStandIns(described *freshetv1.DescribeResponse) (chosen []link.Remote) {
+	for _, i := range rand.Perm(len(described.Relays)) {
+		if relay := described.Relays[i]; len(chosen) < standIns && !h.isOwnRelay(relay.Name) {
+			chosen = append(chosen, link.Remote{Name: relay.Name, Site: described.Site, Address: relay.Address})
+		}
+	}
+	return chosen
 }
 
 // describesAllRelays reports whether a description has every relay of its region that a catalog has.

@@ -13,14 +13,14 @@ import (
 )
 
 // ReportHost keeps a host's relays told of its state until ctx ends.
-// Ready returns why the host refuses lookups, or nil.
-func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready func() error) {
+// Ready returns why the host refuses lookups, or nil. Only a relay that isOwn counts the host: any other has it for a while.
+func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready func() error, isOwn func(relay string) bool) {
 	audits := auditLog{}
 	node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := hostReport(shard, ready())
 		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
 		for _, peer := range state.Peers {
-			if said.CountedBy == "" || peer.Name < said.CountedBy {
+			if isOwn(peer.Name) && (said.CountedBy == "" || peer.Name < said.CountedBy) {
 				said.CountedBy = peer.Name
 			}
 		}
