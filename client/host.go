@@ -24,6 +24,8 @@ type NotReadyError struct {
 	Reason string
 	// Age is how far behind the host may be, or zero if it cannot tell.
 	Age time.Duration
+	// ready lists the partitions that it could answer for.
+	ready []uint32
 }
 
 func (e *NotReadyError) Error() string {
@@ -216,7 +218,7 @@ func checkRegion(got, want string) error {
 func hostError(connection *grpc.ClientConn, err error) error {
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*freshetv1.NotReady); ok {
-			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration()}
+			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration(), ready: refusal.ReadyPartitions}
 		}
 	}
 	return fmt.Errorf("host %s: %w", addressOf(connection), err)

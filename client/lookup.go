@@ -45,7 +45,8 @@ type request struct {
 	positions []int     // in the lookup
 	asked     []*server // for these rows so far; the last is this request's
 	sent      time.Time
-	hedged    bool // the rows have been passed on passed on to other hosts
+	hedged    bool // the rows have been passed on to other hosts
+	repeated  bool // its host has refused these rows, with others
 	// unplaced is the positions for which there was no other host at the time.
 	unplaced []int
 	// taken is the positions that were filled from its answer.
@@ -193,6 +194,7 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		if status.Code(r.err) == codes.Unavailable {
 			l.unreachable = append(l.unreachable, r.host())
 		}
+		l.askAgainForWhatIsReady(ctx, r)
 		if r.hedged {
 			// It was slow before it failed. Only now has its host become one to dial afresh.
 			l.ask(ctx, r.unplaced, r.asked)
@@ -214,6 +216,35 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		}
 	}
 	l.answered = append(l.answered, r)
+}
+
+// askAgainForWhatIsReady takes out of a refused request the rows that its host could answer for, and sends those to it again.
+// A host refuses a call whole, so without this a shard would be down once each of its hosts refused some partition.
+// Each such request is smaller than the last, so this ends.
+func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
+	refusal, refused := errors.AsType[*NotReadyError](r.err)
+	if !refused || len(refusal.ready) == 0 {
+		return
+	}
+	isReady := make([]bool, len(l.routes.holders))
+	for _, p := range refusal.ready {
+		if int(p) < len(isReady) {
+			isReady[p] = true
+		}
+	}
+	var ready, rest []int
+	for _, i := range r.positions {
+		if isReady[partition.Of(l.rows.Table.id().Key(l.rows.IDs[i]), len(isReady))] {
+			ready = append(ready, i)
+		} else {
+			rest = append(rest, i)
+		}
+	}
+	// With no rest, the host has become ready since it refused. It gets one more try.
+	if len(ready) > 0 && (len(rest) > 0 || !r.repeated) {
+		r.positions = rest
+		l.send(ctx, &request{positions: ready, sent: time.Now(), asked: r.asked, repeated: true})
+	}
 }
 
 // forgetExpired gives up the rows that may have passed the bound while the lookup waited for others.

@@ -365,9 +365,11 @@ type NotReady struct {
 	// Why, in words.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How far behind the partition may be. Zero if the host cannot tell.
-	Age           *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
+	// The partitions that the host could answer for. Ask it again for the rows of those.
+	ReadyPartitions []uint32 `protobuf:"varint,5,rep,packed,name=ready_partitions,json=readyPartitions,proto3" json:"ready_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NotReady) Reset() {
@@ -428,6 +430,13 @@ func (x *NotReady) GetAge() *durationpb.Duration {
 	return nil
 }
 
+func (x *NotReady) GetReadyPartitions() []uint32 {
+	if x != nil {
+		return x.ReadyPartitions
+	}
+	return nil
+}
+
 var File_freshet_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_lookup_proto_rawDesc = "" +
@@ -459,12 +468,13 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12&\n" +
 	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
-	"\x06region\x18\a \x01(\tR\x06region\"\x81\x01\n" +
+	"\x06region\x18\a \x01(\tR\x06region\"\xac\x01\n" +
 	"\bNotReady\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age2\x8b\x01\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12)\n" +
+	"\x10ready_partitions\x18\x05 \x03(\rR\x0freadyPartitions2\x8b\x01\n" +
 	"\rLookupService\x12?\n" +
 	"\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x129\n" +
 	"\x04Scan\x12\x17.freshet.v1.ScanRequest\x1a\x18.freshet.v1.ScanResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"

@@ -101,12 +101,24 @@ func (s *Service) Refuse(reason error) error {
 	detail := &freshetv1.NotReady{Host: s.name, Reason: reason.Error()}
 	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
 		detail.Partition, detail.Age = uint32(notReady.Partition), durationpb.New(max(notReady.Age, 0))
+		detail.ReadyPartitions = s.readyPartitions()
 	}
 	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", s.name, reason).WithDetails(detail)
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "host %s is not ready: %v", s.name, reason)
 	}
 	return refusal.Err()
+}
+
+func (s *Service) readyPartitions() (ready []uint32) {
+	if held, now := s.rows.Load(), clock.Now(); held != nil {
+		for _, p := range held.holds {
+			if held.copies[p].Ready(now) == nil {
+				ready = append(ready, uint32(p))
+			}
+		}
+	}
+	return ready
 }
 
 // batch is what one lookup works with. Batches are used again.

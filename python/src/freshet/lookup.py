@@ -8,6 +8,7 @@ import time
 from dataclasses import dataclass, field
 
 import grpc
+import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.arrays import Ids, Positions, split
@@ -55,6 +56,7 @@ class _Request:
     sent_by_wall: float = field(default_factory=time.time)  # the monotonic clock stops while a machine is suspended
     hedged: bool = False  # the rows have been passed on to another host
     unplaced: bool = False  # there was no other host at the time
+    repeated: bool = False  # its host has refused these rows, with others
     good_for: float = math.inf  # how long after it was sent its answer stays within the staleness bound
 
     def expired(self) -> bool:
@@ -131,22 +133,25 @@ class Lookup:
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
         """Returns whether there was a host to ask."""
         host = self._choose(holders, before)
-        if host is None:
-            return False
+        if host is not None:
+            self._send(_Request(positions, holders, (*before, host)))
+        return host is not None
+
+    def _send(self, request: _Request) -> None:
+        *before, host = request.asked
         if host.avoid_until:
             host.avoid_until = time.monotonic() + _AVOID_FOR
-        request = _Request(positions, holders, (*before, host))
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
         try:
-            call = node.lookup(LookupRequest(table=self._rows.table.name, ids=self._rows.ids[positions].tolist()))
+            ids = self._rows.ids[request.positions].tolist()
+            call = node.lookup(LookupRequest(table=self._rows.table.name, ids=ids))
         except ValueError:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)
             self._pass_on(request)
-            return True
+            return
         self._waiting[call] = request
         call.add_done_callback(self._finished.put)
-        return True
 
     def _choose(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> Host | None:
         """Prefers hosts that are thought to be well. The last resort is to dial afresh those that were out of reach:
@@ -170,15 +175,19 @@ class Lookup:
                 request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9
             if request.expired():
                 raise _late(answer.host)
-            if not self._answered(request):
+            if new := np.count_nonzero(~self._rows.answered[request.positions]):
                 self._rows.take(request.positions, answer)
                 self._taken.append((request, answer.host))
-                self._unanswered -= len(request.positions)
+                self._unanswered -= int(new)
         except FreshetError as error:
             self.failures.append(error)
         except grpc.RpcError as error:
             refusal = _refusal(error)
-            self.failures.append(refusal or FreshetError(f"host {host.node.address}: {explain(error)}"))
+            if refusal:
+                self.failures.append(NotReadyError(refusal.host, refusal.reason, refusal.age.ToMicroseconds() / 1e6))
+                self._ask_again_for_what_is_ready(request, list(refusal.ready_partitions))
+            else:
+                self.failures.append(FreshetError(f"host {host.node.address}: {explain(error)}"))
             if not refusal and error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
                 self._unreachable.add(host)
             self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
@@ -193,6 +202,18 @@ class Lookup:
         else:
             self._pass_on(request)
 
+    def _ask_again_for_what_is_ready(self, request: _Request, partitions: list[int]) -> None:
+        """A host refuses a call whole, though it may be able to answer for most of its partitions.
+
+        Each such request is smaller than the last, but for one more try of a host that has become ready, so this ends.
+        """
+        ids = self._rows.ids[request.positions]
+        ready = np.isin(self._rows.table.partitions(ids, len(self._routes.places)), partitions)
+        if ready.any() and not (ready.all() and request.repeated):
+            again = _Request(request.positions[ready], request.holders, request.asked, repeated=True)
+            request.positions = request.positions[~ready]
+            self._send(again)
+
     def _pass_on(self, request: _Request) -> None:
         """Asks another host for the rows of a request that failed or is slow."""
         if not request.hedged:
@@ -202,18 +223,17 @@ class Lookup:
                 request.unplaced = not self._ask(request.positions, request.holders, request.asked)
 
     def _answered(self, request: _Request) -> bool:
-        """Rows that are asked for together stay together, so the first speaks for all."""
-        return bool(self._rows.answered[request.positions[0]])
+        return bool(self._rows.answered[request.positions].all())
 
 
 def _late(host: str) -> NotReadyError:
     return NotReadyError(host, "its answer took so long that it may have passed the staleness bound", 0)
 
 
-def _refusal(error: grpc.RpcError) -> NotReadyError | None:
+def _refusal(error: grpc.RpcError) -> NotReady | None:
     for entry in error.trailing_metadata() or ():
         if entry.key == "grpc-status-details-bin":
             refusal = NotReady()
             if any(detail.Unpack(refusal) for detail in Status.FromString(entry.value).details):
-                return NotReadyError(refusal.host, refusal.reason, refusal.age.ToTimedelta().total_seconds())
+                return refusal
     return None

@@ -68,13 +68,15 @@ class ScanResponse(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ...) -> None: ...
 
 class NotReady(_message.Message):
-    __slots__ = ("host", "partition", "reason", "age")
+    __slots__ = ("host", "partition", "reason", "age", "ready_partitions")
     HOST_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
+    READY_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     host: str
     partition: int
     reason: str
     age: _duration_pb2.Duration
-    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    ready_partitions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., ready_partitions: _Optional[_Iterable[int]] = ...) -> None: ...

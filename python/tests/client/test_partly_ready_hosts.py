@@ -1,0 +1,48 @@
+"""Each host refuses some partitions, and with them any call that has a row of one."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import numpy as np
+import pytest
+from google.rpc.status_pb2 import Status
+
+from freshet.discovery import Host, Routes
+from freshet.lookup import Lookup, Patience
+from freshet.node import Node
+from freshet.rows import Rows
+from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
+
+PARTITIONS = 4
+
+
+def serve(table, ready):
+    def lookup(request, context):
+        count = len(request.ids)
+        if not np.isin(table.partitions(np.array(request.ids, np.uint64), PARTITIONS), ready).all():
+            refusal = Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="stale")
+            refusal.details.add().Pack(NotReady(host="host", reason="stale", ready_partitions=ready))
+            context.set_trailing_metadata([("grpc-status-details-bin", refusal.SerializeToString())])
+            context.abort(grpc.StatusCode.UNAVAILABLE, "stale")
+        return LookupResponse(versions=[1] * count, found=[True] * count, values=bytes(count * table.width))
+
+    method = grpc.unary_unary_rpc_method_handler(lookup, LookupRequest.FromString, LookupResponse.SerializeToString)
+    service = grpc.method_handlers_generic_handler("freshet.v1.LookupService", {"Lookup": method})
+    server = grpc.server(ThreadPoolExecutor(2), [service])
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    return server, Host(Node(address, "host", None), "europe")
+
+
+@pytest.mark.parametrize("ready", [[[0, 2], [1, 3]], [[0, 1], [1, 2]], [[3]]])
+def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready):
+    table, ids = reader.tables["users"], np.arange(100, dtype=np.uint64)
+    servers, hosts = zip(*(serve(table, each) for each in ready), strict=True)
+    rows = Rows(table, ids)
+    routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
+    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 60)
+    for server, host in zip(servers, hosts, strict=True):
+        host.node.close()
+        server.stop(None).wait()
+    assert (rows.answered == np.isin(table.partitions(ids, PARTITIONS), np.concatenate(ready))).all()
