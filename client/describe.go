@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -29,7 +30,11 @@ func describeNodes(ctx context.Context, connection *grpc.ClientConn) (*freshetv1
 }
 
 func askDirectory(ctx context.Context, connection *grpc.ClientConn, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, request)
+	var answered peer.Peer
+	description, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, request, grpc.Peer(&answered))
+	if err == nil && description.Role != freshetv1.Role_ROLE_ORIGIN {
+		err = trust.CheckRegion(&answered, description.Site)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,8 @@ type discovery struct {
 	// cluster is the id of the cluster that the reader stays with, or nil until a relay has told it one.
 	// It is read by every lookup.
 	cluster atomic.Pointer[string]
+	// region is that of the first relays that answered. A node of any other is not believed.
+	region string
 	// given is the addresses of the relays that the caller named. Unlike the others, they are never forgotten.
 	given   []string
 	relays  map[string]*grpc.ClientConn // by address
@@ -77,6 +79,12 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	if err != nil {
 		return nil, err
 	}
+	if d.region != "" {
+		descriptions = slices.DeleteFunc(descriptions, func(relay *freshetv1.DescribeResponse) bool { return relay.Site != d.region })
+	}
+	if len(descriptions) == 0 {
+		return nil, fmt.Errorf("no relay belongs to region %q, with which this reader began: make a new reader", d.region)
+	}
 	now, first := time.Now(), descriptions[0]
 	view := &routes{holders: make([][]*server, first.Partitions)}
 	ready := map[string]bool{}
@@ -91,6 +99,7 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 			return nil, err
 		}
 	}
+	d.region = first.Site
 	d.forgetRemovedRelays(descriptions)
 	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
 		server := d.servers[address]

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -134,9 +135,10 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	}
 	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
 	sent := time.Now()
-	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request)
+	var answered peer.Peer
+	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request, grpc.Peer(&answered))
 	if err == nil {
-		err = checkRegion(page.Region, h.view.Load().region)
+		err = checkRegion(&answered, page.Region, h.view.Load().region)
 	}
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
@@ -187,9 +189,10 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 
 func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, table Table, ids []uint64) (*Rows, error) {
 	sent := time.Now()
-	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids})
+	var answered peer.Peer
+	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids}, grpc.Peer(&answered))
 	if err == nil {
-		err = checkRegion(answer.Region, region)
+		err = checkRegion(&answered, answer.Region, region)
 	}
 	if err != nil {
 		return nil, hostError(connection, err)
@@ -207,11 +210,12 @@ func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, tab
 
 // checkRegion refuses a host that has been moved. It knows nothing of what it served in its old region,
 // and the new one may be further behind. A host of an earlier release names no region.
-func checkRegion(got, want string) error {
+// Under TLS its certificate must bear the region out.
+func checkRegion(answered *peer.Peer, got, want string) error {
 	if got != "" && got != want {
 		return fmt.Errorf("it is now a host of region %q, not %q, and may have older rows than before: use a host of %[2]q", got, want)
 	}
-	return nil
+	return trust.CheckRegion(answered, want)
 }
 
 // hostError turns a refusal into its type, and says where any other error came from.

@@ -293,9 +293,6 @@ func (hostThatLiesToAnotherRegion) Lookup(_ context.Context, request *freshetv1.
 // docs/security.md: a stolen host's folder lets the thief "offer itself to that region's readers and lie to them".
 // Here it is asia's folder, at the address of a host of europe. Being on the path would do as well.
 func TestAReaderBelievesNoHostOfAnotherRegion(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "europe", "asia")
 	reader, gone := c.reader("europe"), c.Hosts[0]
 	gone.Kill()

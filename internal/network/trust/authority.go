@@ -94,7 +94,7 @@ func (a *Authority) Issue(i Identity, keep, life time.Duration) (signed bool, er
 		return false, err
 	}
 	if old, err := read(folder); err == nil && old.identity == i && time.Until(old.own.Leaf.NotAfter) >= keep &&
-		old.own.Leaf.CheckSignatureFrom(a.own.Leaf) == nil && slices.Equal(old.own.Leaf.DNSNames, i.Role.serverNames()) {
+		old.own.Leaf.CheckSignatureFrom(a.own.Leaf) == nil && slices.Equal(old.own.Leaf.DNSNames, i.serverNames()) {
 		return false, nil
 	}
 	template := &x509.Certificate{
@@ -106,7 +106,7 @@ func (a *Authority) Issue(i Identity, keep, life time.Duration) (signed bool, er
 		return false, fmt.Errorf("the authority ends on %s: ask for a shorter life, or replace it as docs/security.md says", a.own.Leaf.NotAfter.Format(time.DateOnly))
 	}
 	if slices.Contains(Nodes, i.Role) {
-		template.DNSNames = i.Role.serverNames()
+		template.DNSNames = i.serverNames()
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	return true, sign(filepath.Join(folder, certificateFile), template, a.own.Leaf, key.Public(), a.own.PrivateKey)

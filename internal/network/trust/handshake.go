@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
 )
 
 // Config returns the settings for one handshake, at either end. A caller must
@@ -90,6 +91,18 @@ func (c *Credentials) DialOption() grpc.DialOption {
 
 // Expect has a gRPC client that uses TLS accept only a node of the role.
 func Expect(role Role) grpc.DialOption { return grpc.WithAuthority(role.ServerName()) }
+
+// CheckRegion returns an error if a call was answered under a certificate of another region. Without TLS it passes.
+func CheckRegion(answered *peer.Peer, region string) error {
+	secured, ok := answered.AuthInfo.(credentials.TLSInfo)
+	if !ok {
+		return nil
+	}
+	if holder := Caller(&secured.State); holder.Site != region {
+		return fmt.Errorf(distrust+"the certificate there is for %s, and not for region %q: find what runs at that address", holder, region)
+	}
+	return nil
+}
 
 // calling is gRPC's own TLS, with the folder's files as they are at each handshake.
 type calling struct {

@@ -13,8 +13,10 @@
 package trust
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -62,6 +64,24 @@ func (r Role) serverNames() []string {
 		return []string{r.ServerName(), AnyNode}
 	}
 	return nil
+}
+
+// serverNames adds to those of its role a name in its region for each that clients call it by, such as 5f1c….host.freshet.
+// They are for clients that cannot see a certificate's URI, and can only ask for a name.
+func (i Identity) serverNames() []string {
+	names := i.Role.serverNames()
+	for _, role := range []Role{Relay, Host} {
+		if slices.Contains(names, role.ServerName()) {
+			names = append(names, role.serverNameIn(i.Site))
+		}
+	}
+	return names
+}
+
+// serverNameIn has a digest of the region's name, since that may have dots and capitals.
+func (r Role) serverNameIn(region string) string {
+	digest := sha256.Sum256([]byte(region))
+	return hex.EncodeToString(digest[:16]) + "." + r.ServerName()
 }
 
 // Identity is who a certificate says that its holder is. Clients have no Site

@@ -63,14 +63,19 @@ class Discovery:
             self._pin.id = cluster
             return self.refresh(timeout)  # Relays of other clusters now refuse to answer.
         first = descriptions[0]
-        tables: dict[str, Table] = {}
-        now = time.monotonic()
         for description in descriptions:
-            if (description.site, description.fingerprint) != (first.site, first.fingerprint):
+            if (description.site, description.fingerprint) != (self._pin.region or first.site, first.fingerprint):
                 raise FreshetError(
                     f"relays {first.node} and {description.node} serve different regions or clusters: "
                     "list one region's relays"
                 )
+        if not self._pin.region and first.site:
+            self._pin.region = first.site
+            self._redial()
+            return self.refresh(timeout)  # Certificates of other regions are now refused.
+        tables: dict[str, Table] = {}
+        now = time.monotonic()
+        for description in descriptions:
             tables |= tables_of(description)  # a new table may not have reached every relay
             self._learn(description, now)
         if len(self._relays) > known:
@@ -92,9 +97,12 @@ class Discovery:
     def _renew(self) -> None:
         """A connection is remade with the certificate that it began with, so new files need new connections."""
         credentials = self._credentials.current()
-        if credentials is self._current:
-            return
-        self._current, old = credentials, self._nodes()
+        if credentials is not self._current:
+            self._current = credentials
+            self._redial()
+
+    def _redial(self) -> None:
+        credentials, old = self._current, self._nodes()
         self._relays = {address: Node(address, "relay", credentials, self._pin) for address in self._relays}
         for address, host in self._hosts.items():
             host.node = Node(address, "host", credentials, self._pin)

@@ -52,7 +52,10 @@ def distrust(error: grpc.RpcError) -> str | None:
     if "CERTIFICATE_VERIFY_FAILED" in details:
         return "not trusted (CERTIFICATE_VERIFY_FAILED): use current credentials from this cluster's `freshet certs`"
     if "Hostname Verification" in details:
-        return "its certificate names another role: give a Publisher origin nodes, and a Reader relays"
+        return (
+            "its certificate names another role or region: give a Publisher origin nodes, and a Reader one region's "
+            "relays. If it is from an earlier release, run `freshet certs` again and copy the folder"
+        )
     return None
 
 

@@ -1,5 +1,6 @@
 """A connection to one node, and the calls that clients make on it."""
 
+import hashlib
 import queue
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -53,6 +54,12 @@ class ClusterPin:
     """The id of the cluster that a client stays with. Once it is set, nodes of any other refuse the client's calls."""
 
     id: str = ""
+    #: A reader's region. Once it is set, a new connection takes only a certificate of that region.
+    region: str = ""
+
+    def server_name(self, role: NodeRole) -> str:
+        region = f"{hashlib.sha256(self.region.encode()).hexdigest()[:32]}." if self.region else ""
+        return f"{region}{role}.freshet"
 
     def header(self) -> tuple[tuple[str, str], ...]:
         return (("freshet-cluster-id", self.id),) if self.id else ()
@@ -81,7 +88,7 @@ class Node:
         if self._credentials is None:
             self._channel = grpc.insecure_channel(self.address, options)
         else:  # A certificate names its node's role, and not its address.
-            name = ("grpc.ssl_target_name_override", f"{self.role}.freshet")
+            name = ("grpc.ssl_target_name_override", self._pin.server_name(self.role))
             self._channel = grpc.secure_channel(self.address, self._credentials, [*options, name])
 
     def hang_up(self) -> None:

@@ -37,7 +37,7 @@ def serve(table, ready):
 
 @pytest.mark.parametrize("ready", [[[0, 2], [1, 3]], [[0, 1], [1, 2]], [[3]]])
 def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready):
-    table, ids = reader.tables["users"], np.arange(100, dtype=np.uint64)
+    table, ids = reader.table("users"), np.arange(100, dtype=np.uint64)
     servers, hosts = zip(*(serve(table, each) for each in ready), strict=True)
     rows = Rows(table, ids)
     routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
