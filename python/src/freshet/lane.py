@@ -161,6 +161,7 @@ class Lane:
                     # A copy, because the sender of a stream that has ended may still be reading the last one.
                     request = PublishToGroupRequest()
                     request.CopyFrom(self._parts[self._sent].request)
+                    request.pass_on = True
                     # If a change of leader lost the part before, this one must not land and shut it out.
                     request.after = self._parts[self._sent - 1].sequence if self._sent else 0
                     self._sent += 1

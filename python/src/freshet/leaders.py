@@ -1,10 +1,12 @@
 """Follows which origin node leads each group.
 
 A timeout cannot tell a paused leader from a busy one. So every node is watched, and a call is
-given up the moment that another node claims a higher term.
+given up the moment that another node claims a higher term. A leader that is out of reach is
+reached through another node.
 """
 
 import contextlib
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -21,6 +23,9 @@ from freshet.v1.publish_pb2 import WatchLeadersResponse
 #: How long a node may say nothing before it is dialled afresh. After a cut, TCP can take far longer to try again.
 _SILENCE = 4.0
 _REDIAL_PAUSE = 0.1
+#: How long a leader must be known of only through other nodes before publishes go through one.
+#: It is above _SILENCE, after which those nodes forget a leader that has died.
+_DETOUR_AFTER = _SILENCE + 2
 
 
 @dataclass
@@ -30,6 +35,7 @@ class _Watch:
     node: Node
     stream: Stream[WatchLeadersResponse]
     terms: dict[int, int] = field(default_factory=dict)
+    reached: dict[int, int] = field(default_factory=dict)  # the terms of the leaders that it reaches
     heard: float = field(default_factory=time.monotonic)
 
 
@@ -38,12 +44,15 @@ class Leaders:
 
     def __init__(self, addresses: Iterable[str], credentials: Credentials, pin: ClusterPin | None = None) -> None:
         self._credentials, self._pin = credentials, pin
+        self._client = secrets.randbits(64)  # so that a node which is watched twice counts this client once
         self._closed = threading.Event()
         self._changed = threading.Condition()  # guards what follows
         self._watches: dict[str, _Watch] = {}
         self._watchers: dict[str, threading.Thread] = {}
         self._refusals: dict[str, grpc.RpcError | None] = {}  # how a node turned this client away, if it did
         self._grids: dict[str, Grid] = {}  # the last that came from the leader of group 0
+        self._hidden_since: dict[int, float] = {}  # since when other nodes have reached a later leader of a group
+        self._detoured: set[int] = set()  # the groups for which that has lasted
         self._calls: dict[Stream[object], tuple[int, Node, Callable[[], bool]]] = {}
         with self._changed:
             self._watch_all(addresses)
@@ -99,9 +108,22 @@ class Leaders:
                 del self._calls[call]
 
     def _leader(self, group: int) -> Node | None:
-        claims = (watch for watch in self._watches.values() if group in watch.terms)
-        highest = max(claims, key=lambda watch: watch.terms[group], default=None)
-        return highest.node if highest else None
+        """The node to publish to: the leader, or one that passes the stream on to it."""
+        claims = [(watch.terms.get(group, 0), True, watch.node) for watch in self._watches.values()]
+        if group in self._detoured:
+            claims += [(watch.reached.get(group, 0), False, watch.node) for watch in self._watches.values()]
+        term, _, node = max(claims, key=lambda claim: claim[:2], default=(0, False, None))
+        return node if term else None
+
+    def _find_detours(self) -> None:
+        now, watches = time.monotonic(), self._watches.values()
+        self._hidden_since = {
+            group: self._hidden_since.get(group, now)
+            for watch in watches
+            for group, term in watch.reached.items()
+            if all(other.terms.get(group, 0) < term for other in watches)
+        }
+        self._detoured = {group for group, since in self._hidden_since.items() if now - since >= _DETOUR_AFTER}
 
     def _announce(self) -> None:
         for call, (group, node, _) in self._calls.items():
@@ -121,7 +143,7 @@ class Leaders:
             with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin)) as node:
                 refusal = None
                 try:
-                    self._listen(_Watch(node, node.watch_leaders()))
+                    self._listen(_Watch(node, node.watch_leaders(self._client)))
                 except grpc.RpcError as error:
                     refusal = None if transient(error) else error
                 with self._changed:
@@ -138,13 +160,15 @@ class Leaders:
         for news in watch.stream:
             with self._changed:
                 self._refusals[watch.node.address] = None
-                watch.heard, terms = time.monotonic(), dict(news.terms)
+                before = watch.terms, watch.reached, self._detoured
+                watch.heard, watch.terms, watch.reached = time.monotonic(), dict(news.terms), dict(news.reached)
                 self._watch_all(news.origins)
-                if terms != watch.terms:
-                    watch.terms = terms
+                self._find_detours()
+                if (watch.terms, watch.reached, self._detoured) != before:
                     self._announce()
                 if self._leader(0) is watch.node:
-                    self._grids = {table: Grid.told(grid) for table, grid in news.grids.items()}
+                    grids = news.reached_grids if watch.reached.get(0, 0) > watch.terms.get(0, 0) else news.grids
+                    self._grids = {table: Grid.told(grid) for table, grid in grids.items()}
 
     def _drop_silent(self) -> None:
         while not self._closed.wait(_SILENCE / 8):

@@ -113,10 +113,11 @@ class Node:
             call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
             return call.future(request, metadata=self._pin.header())
 
-    def watch_leaders(self) -> Stream[WatchLeadersResponse]:
+    def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:
         with forks.gate():
             call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
-            return cast(Stream[WatchLeadersResponse], call(WatchLeadersRequest(), metadata=self._pin.header()))
+            request = WatchLeadersRequest(client=client)
+            return cast(Stream[WatchLeadersResponse], call(request, metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
         with forks.gate():
