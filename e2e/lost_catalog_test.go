@@ -1,9 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/client"
 )
 
 // awaitBound waits until every node of the region goes by a bound.
@@ -39,4 +47,66 @@ func TestALostEditIsUndoneThoughNoOverrideIsNeeded(t *testing.T) {
 		c.awaitReadyz(node)
 	}
 	c.awaitBound(40 * time.Second)
+}
+
+func TestARegionKeepsServingALostTableUntilTheOverride(t *testing.T) {
+	with := func(dimension int) []string {
+		return []string{"tables:\n", fmt.Sprintf("tables:\n  - {name: extra, format: fp32, dimension: %d}\n", dimension)}
+	}
+	c := start(t, smallest())
+	backups := c.backUpOrigin()
+	c.restartEdited(c.Origins, with(8)...)
+	c.await(func() error {
+		if !strings.Contains(c.shapes(c.Origins[0]), "extra") {
+			return errors.New("the table is not recorded")
+		}
+		return nil
+	})
+	c.must(newTrainer(c.publisher("trainer")).publish(c.ctx, client.Batch{Table: "extra", IDs: []uint64{7}, Values: make([]byte, 32)}))
+	served := func() error {
+		for _, node := range c.Serving("europe") {
+			if rows, err := c.lookUpOnce(node, "extra", []uint64{7}); err != nil || !rows.Found[0] {
+				return fmt.Errorf("%s does not serve the row (%v)", node.Name, err)
+			}
+		}
+		return nil
+	}
+	c.await(served)
+
+	c.stopAll(c.Origins...)
+	c.writeEdited(c.ConfigPath, with(4)...)
+	for _, node := range c.Origins {
+		node.SetFlag("--config", c.ConfigPath)
+	}
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+	time.Sleep(8 * time.Second)
+	c.must(served())
+}
+
+// The steps are those of docs/security.md. The catalog was signed under the old authority, and does not change.
+func TestAHostStartsAfterTheAuthorityIsReplaced(t *testing.T) {
+	c := start(t, smallest())
+	inUse, fresh := c.Credentials(""), filepath.Join(t.TempDir(), "certs")
+	c.must(c.Certify("--out", fresh))
+	everywhere := func(appending bool, names ...string) {
+		c.must(fs.WalkDir(os.DirFS(fresh), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !slices.Contains(names, entry.Name()) {
+				return err
+			}
+			text, err := os.ReadFile(filepath.Join(fresh, path))
+			c.must(err)
+			if old, _ := os.ReadFile(filepath.Join(inUse, path)); appending {
+				text = append(old, text...)
+			}
+			return os.WriteFile(filepath.Join(inUse, path), text, 0o600)
+		}))
+		time.Sleep(3 * time.Second) // a node reads its folder once a second
+	}
+	everywhere(true, "ca.crt")
+	everywhere(false, "tls.key", "tls.crt")
+	everywhere(false, "ca.crt")
+
+	c.restartOn(nil, c.Hosts[0]) // on an empty folder
+	c.awaitReadyz(c.Hosts[0])
 }

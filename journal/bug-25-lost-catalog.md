@@ -11,7 +11,7 @@ The leader of group 0 then records a catalog that descends from both, with the o
 
 A change of shape hides a region's rows, so it waits while a group knows that it is behind, and for 3 s in which to find out. A table that only the lost catalog had stays recorded.
 
-**Tests.** `TestAfterARestoreHostsGoByTheOriginsBound`, `TestAfterARestoreHostsGoByTheOriginsTables`, `TestALostEditIsUndoneThoughNoOverrideIsNeeded`, `TestNeitherOfTwoForksReplacesTheOther`,
+**Tests.** `TestAfterARestoreHostsGoByTheOriginsBound`, `TestAfterARestoreHostsGoByTheOriginsTables`, `TestALostEditIsUndoneThoughNoOverrideIsNeeded`, `TestARegionKeepsServingALostTableUntilTheOverride`, `TestNeitherOfTwoForksReplacesTheOther`,
 `TestALostShapeIsReplacedOnlyOnceItsRowsMayGo`, `TestARelayHandsBackALostCatalogAndTakesNoRowsUnderAFork`.
 
 **Cost.** The catalog carries up to 64 stamps of about 30 bytes, and frames have a new field. A new table now takes a revision. While origin nodes of both releases run, change no table, bound or relay.

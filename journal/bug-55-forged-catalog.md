@@ -8,10 +8,10 @@
 
 - An origin node [signs](../internal/network/trust/notary.go) the catalog and the cluster id with its certificate's key. Every hop checks that, and passes on the signed bytes. Existing certificates work.
 - A forged catalog ends the connection. A saved one fails the same check at a start, so the node returns to the origin's. Under TLS a node takes no rows before it has a catalog.
-- The catalog names the relays that have left. Such a relay is not fed, and its rows, offers and reports of health are ignored. It still gets the catalog, and still reports its status.
+- The catalog names the relays that have left. Such a relay is not fed, and its rows, offers, reports of health and count of senders are ignored. It still gets the catalog, and still reports its status.
 - A host saves its catalog, so that after a restart it cannot be shown an old one.
 
-**Tests.** `TestARemovedRelayCannotSwitchOffAHostsBound`, `TestRestartsOnEmptyFoldersUndoAThiefsCatalog`, `TestAThiefsCatalogReachesNoUnlinkedRegion`, `TestARemovedRelayIsNotFed`,
+**Tests.** `TestARemovedRelayCannotSwitchOffAHostsBound`, `TestRestartsOnEmptyFoldersUndoAThiefsCatalog`, `TestAThiefsCatalogReachesNoUnlinkedRegion`, `TestARemovedRelayIsNotFed`, `TestARemovedRelayCannotShrinkTheOriginsShare`, `TestAHostStartsAfterTheAuthorityIsReplaced`,
 `TestAForgedCatalogIsTakenInNeitherDirection`, `TestANodeTakesNoRowsBeforeASignedCatalog`, `TestOnlyAnOriginNodeOfTheClusterCanSignItsCatalog`, `TestANewSignatureReachesTheRegionBeforeTheOldAuthorityGoes`.
 
 **Cost.** A certificate and a signature go with each catalog, once for each connection and change. The saved catalog has a new format, and an old file is ignored.

@@ -142,3 +142,15 @@ func TestANewSignatureReachesTheRegionBeforeTheOldAuthorityGoes(t *testing.T) {
 		t.Errorf("the relay would pass its hosts a catalog that they cannot check: %v", err)
 	}
 }
+
+func TestARemovedRelayCannotShrinkTheOriginsShare(t *testing.T) {
+	p := newPair(t)
+	p.origin.Senders.Set(map[string][]string{"home": {"origin"}})
+	for _, file := range []*catalog.Catalog{eastHas("relay", "sibling"), eastHas("relay", "sibling", "removed"), eastHas("relay", "sibling")} {
+		p.origin.Learn(p.origin.Catalog().Amend(catalog.Poll{Nodes: 1, Files: []*catalog.Catalog{file}}))
+	}
+	thief := p.origin.Connect(0, replica.Identity{Name: "removed", Site: "east", Role: replica.Relay}, func() {})
+	if err := receiveFrame(thief, 0, &wire.Frame{Senders: 3}); err != nil || p.origin.Senders.Count() != 1 {
+		t.Errorf("the origin shares its budgets among %d nodes (%v)", p.origin.Senders.Count(), err)
+	}
+}

@@ -70,8 +70,10 @@ func (s *Senders) Count() int {
 	defer s.mu.Unlock()
 	known := s.counts[s.site]
 	most := known
-	for _, counts := range s.peers {
-		most = max(most, min(counts.heard, known*mostGrowth))
+	for peer, counts := range s.peers {
+		if !peer.Removed() {
+			most = max(most, min(counts.heard, known*mostGrowth))
+		}
 	}
 	return int(most)
 }
