@@ -110,6 +110,16 @@ def test_a_table_that_grows_is_followed_and_one_that_shrinks_is_refused(publishe
         mirror.close()
 
 
+def test_a_weight_that_is_computed_is_published_as_computed(publisher):
+    users = nn.utils.parametrizations.weight_norm(nn.Embedding(ROWS, 8))
+    optimizer = optim.Adam(users.parameters())
+    mirror, acknowledged = attach(publisher, optimizer, {"users": users})
+    with mirror:
+        mirror.flush()
+        train(users, optimizer)
+    assert acknowledged["users"] == rows_of(users)
+
+
 def with_state(module, **state):
     for name, value in state.items():
         setattr(module, name, value)
@@ -240,6 +250,7 @@ UNLIKE = {
     "names": lambda: (named("query", "document"), named("query", "result")),
     "ties": lambda: (tied(0, 1), tied(1, 2)),
     "integer_buffer": lambda: (permuting([0, 1, 2, 3]), permuting([3, 2, 1, 0])),
+    "flag": lambda: (permuting(True), permuting(False)),
 }
 
 

@@ -89,14 +89,14 @@ def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Cha
     """Refuses a module whose rows are not, at all times, those of its weight."""
     what = f"the module for table {table.name!r}"
     state = dict(module.named_parameters()) | dict(module.named_buffers())
-    if not parametrize.is_parametrized(module, "weight"):
-        if "weight" not in state:
-            raise ValueError(
-                f"{what} computes its weight only in a forward pass, as with prune or the old weight_norm: "
-                "use torch.nn.utils.parametrize"
-            )
-        if others := [name for name, _ in module.named_parameters() if name != "weight"]:
-            raise ValueError(f"{what} also trains {others}, which no row would carry: fold them into its weight")
+    if "weight" not in state and not parametrize.is_parametrized(module, "weight"):
+        raise ValueError(
+            f"{what} computes its weight only in a forward pass, as with prune or the old weight_norm: "
+            "use torch.nn.utils.parametrize"
+        )
+    names = [name for name, _ in module.named_parameters()]
+    if others := [name for name in names if name != "weight" and not name.startswith("parametrizations.weight.")]:
+        raise ValueError(f"{what} also trains {others}, which no row would carry: fold them into its weight")
     check_plain(module.weight, f"the weight of {what}")
     if module.weight.dim() != 2 or not module.weight.is_floating_point():
         raise ValueError(
