@@ -77,22 +77,32 @@ func (o *overrider) round(ctx context.Context) (waits []string, err error) {
 	var mute []string
 	var probing sync.WaitGroup
 	probing.Go(func() { mute = o.listening(ctx) })
-	answers, err := askOrigins(ctx, o.cluster, o.options, o.ask)
+	replies, err := askOrigins(ctx, o.cluster, o.options, o.ask)
 	probing.Wait()
 	if err != nil {
 		return nil, err
 	}
-	var reached []string
-	for i, answer := range answers {
-		if answer != nil {
-			reached = append(reached, o.cluster.Origins[i].Name)
+	var reached, refusals []string
+	answers := make([]*freshetv1.PlanOverrideResponse, len(replies))
+	for i, reply := range replies {
+		if reply == nil {
+			continue
+		}
+		name := o.cluster.Origins[i].Name
+		mute = slices.DeleteFunc(mute, func(node string) bool { return node == name })
+		if answers[i] = reply.plans; reply.plans != nil {
+			reached = append(reached, name)
+		} else {
+			refusals = append(refusals, reply.refusal)
 		}
 	}
-	if len(reached) == 0 || !slices.Equal(reached, o.reached) {
+	if len(reached) == 0 && len(mute) == 0 {
+		return nil, errors.New(strings.Join(append([]string{"no origin node can take an override"}, refusals...), "\n"))
+	}
+	if !slices.Equal(reached, o.reached) {
 		o.reached = reached
 		return []string{fmt.Sprintf("the origin nodes that answer keep changing, and are now %v", reached)}, nil
 	}
-	mute = slices.DeleteFunc(mute, func(node string) bool { return slices.Contains(reached, node) })
 
 	acting, accepting := make([][]uint32, len(answers)), make([][]uint32, len(answers))
 	for _, group := range o.groups {
@@ -121,12 +131,25 @@ func (o *overrider) round(ctx context.Context) (waits []string, err error) {
 	return waits, nil
 }
 
-func (o *overrider) ask(ctx context.Context, node *grpc.ClientConn) (*freshetv1.PlanOverrideResponse, error) {
-	answer, err := freshetv1.NewMembershipServiceClient(node).PlanOverride(ctx, &freshetv1.PlanOverrideRequest{Groups: o.groups, Reached: o.reached})
-	if status.Code(err) == codes.Unimplemented {
-		err = errors.New("an origin node runs an earlier release, whose override can destroy rows: upgrade it first")
+// reply is what a node that is up says: its plans, or why it has no part in the cluster, as on a folder without its id.
+type reply struct {
+	plans   *freshetv1.PlanOverrideResponse
+	refusal string
+}
+
+func (o *overrider) ask(ctx context.Context, node *grpc.ClientConn) (*reply, error) {
+	plans, err := freshetv1.NewMembershipServiceClient(node).PlanOverride(ctx, &freshetv1.PlanOverrideRequest{Groups: o.groups, Reached: o.reached})
+	switch status.Code(err) {
+	case codes.OK:
+		return &reply{plans: plans}, nil
+	case codes.Unimplemented:
+		return nil, errors.New("an origin node runs an earlier release, whose override can destroy rows: upgrade it first")
+	case codes.Unavailable:
+		if description, _ := describeNodes(ctx, node); description.GetClusterIdDoubt() != "" {
+			return &reply{refusal: status.Convert(err).Message()}, nil
+		}
 	}
-	return answer, err
+	return nil, err
 }
 
 // decision is what to do about one group. Nodes are given by their places in the cluster's list, or as -1.

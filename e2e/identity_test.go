@@ -165,6 +165,8 @@ func TestAnOriginOnEmptyFoldersStopsAndErasesNothing(t *testing.T) {
 	for _, command := range [][]string{{"init"}, {"override", "--accept-data-loss"}} {
 		if output, err := c.command(command...); err == nil {
 			t.Fatalf("%s went ahead: %s", command[0], output)
+		} else if !strings.Contains(err.Error(), "mount") {
+			t.Errorf("%s does not say what to do: %v", command[0], err)
 		}
 	}
 	c.awaitEqual(trainer)
