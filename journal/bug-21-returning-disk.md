@@ -8,6 +8,9 @@
 Once the node has rejoined, it offers the leader each row that changed after the fork, deletes too, as an import of a salvage does (`origin/merge.go`).
 It removes the folder only if nothing was in doubt. A member that is outvoted keeps its rows in the same way, and merges none.
 
+**What the audit found.** In `override-intact` the survivor had led its group behind a cut. The override applied the publishes that it had never acknowledged, and so 437 rows of the returning disk were in doubt.
+The origin now knows that whatever a later leader wrote is newer than those (`TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt`).
+
 **Tests.** `TestAnOverrideKeepsWhatAnIntactDiskBringsBack`, `TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer`, `TestRowsThatCannotBeMergedStayAsideForSalvage`, `TestRestoresAndOverrides`,
 and `TestAMemberWithAForgedCheckpointIsOutvoted`.
 

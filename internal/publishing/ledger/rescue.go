@@ -159,12 +159,29 @@ func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Verdict = Same
-	case changed <= fork && changed < salvaged.Version:
+	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict = Lost
 	case salvaged.Version <= fork, exact && changed > salvaged.Version:
 		judgement.Verdict = Superseded
 	}
 	return judgement
+}
+
+// deposedUpTo returns the last version that the fork's term issued, if the last override came straight after it, or else the fork.
+//
+// The survivor of an override is often a leader that was cut off. Its log ends in publishes that nobody acknowledged, and
+// the override applies them. If the other history elected a leader at the fork, all that it wrote since is newer than those.
+func deposedUpTo(h history.History, fork row.Version) row.Version {
+	if last := h.TermOf(h.Restamped).After; fork != 0 && last > fork && h.TermOf(last) == h.TermOf(fork) {
+		return last
+	}
+	return fork
+}
+
+// wasWrittenAfter reports whether a salvaged version came after the fork, and with no override in between,
+// which would have raised old rows too.
+func wasWrittenAfter(salvaged, fork row.Version) bool {
+	return salvaged > fork && salvaged.Era() == fork.Era()
 }
 
 // lastChange returns a row's value, and the version at which it was last written or deleted.

@@ -104,6 +104,31 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 	}
 }
 
+// The survivor had led, and went on taking publishes behind a cut. The others elected a leader, which acknowledged its own.
+func TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		othersWereOverridden bool
+		want                 Verdict
+	}{
+		"the others held an election":    {want: Lost},
+		"the others were overridden too": {othersWereOverridden: true, want: Doubtful},
+	} {
+		f := newFixture(t)
+		f.mustApply(TermEntry(3), nil)
+		fork := f.mustApply(changeOfRow(noon, 1, 1))
+		salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon), Value: []byte{9, 0, 0, 0}}
+		if c.othersWereOverridden {
+			salvaged.Version = fork.NextEra(noon)
+		}
+		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
+		f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
+		f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
+		if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
+			t.Errorf("%s: got %v, %v, want %v", name, got, ok, c.want)
+		}
+	}
+}
+
 func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
 	f := newFixture(t)
 	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
