@@ -17,8 +17,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// MaxTerms is how many terms a history keeps. A copy that has missed more cannot be judged.
-const MaxTerms = 256
+// MaxTerms is how many terms a history keeps. A copy that has missed more cannot be judged, and is not fed until an override.
+const MaxTerms = 4096
 
 // Term is a leader's term that has issued versions. An override begins one too. The zero Term is an unknown one.
 type Term struct {
@@ -97,9 +97,11 @@ func (p Position) Since(version row.Version) Position {
 }
 
 // MayFeed reports whether a copy at p may feed, vouch for and audit another. It may unless they are
-// known to have followed different logs. Even then it may if an override has put all of p's rows above the other's.
+// known to have followed different logs, or p has forgotten the other's term. Even then it may if an override has put all of p's rows above the other's.
 func (p Position) MayFeed(receiver Position) bool {
 	shared := min(p.Highest, receiver.Highest)
 	ours, theirs := p.TermOf(shared), receiver.TermOf(shared)
-	return ours == theirs || ours == Term{} || theirs == Term{} || receiver.Highest < p.Restamped
+	// A history that is not full lacks only the terms of an older release, or those that its reader had no need of.
+	unrecorded := theirs == Term{} || ours == Term{} && len(p.Terms) < MaxTerms
+	return ours == theirs || unrecorded || receiver.Highest < p.Restamped
 }

@@ -50,3 +50,17 @@ func TestAHistoryIsJoinedOnlyWhereItLeadsOnAndIsBounded(t *testing.T) {
 		t.Errorf("a term of another log was joined to %d", len(other.Terms)-1)
 	}
 }
+
+func TestACopyThatIsOlderThanAFullHistoryIsNotFed(t *testing.T) {
+	var whole History
+	for i := range row.Version(MaxTerms + 1) {
+		whole = whole.Begin(Term{ID: uint64(i + 1), After: 10 * i})
+	}
+	sender, old := whole.At(10*MaxTerms+1), History{}.Begin(Term{ID: 1}).At(5)
+	if sender.MayFeed(old) || sender.Covers(old.ClaimOf(5)) {
+		t.Error("a copy that cannot be judged has passed")
+	}
+	if !sender.MayFeed(Position{}) || !sender.MayFeed(whole.At(15)) || !sender.Covers(whole.ClaimOf(15)) {
+		t.Error("a copy that is empty, or only behind, has not passed")
+	}
+}

@@ -1,0 +1,30 @@
+package history
+
+import "github.com/larkfeed/freshet/internal/model/row"
+
+// Claim says that a term once issued a version. It is all that a node must remember, or
+// tell another, to show later that a log has lost something. The zero Claim says nothing.
+type Claim struct {
+	// Term is the term's id, or zero if the version came from an older release.
+	Term    uint64
+	Version row.Version
+}
+
+// ClaimOf returns the claim that this history issued a version.
+func (h History) ClaimOf(version row.Version) Claim {
+	return Claim{Term: h.TermOf(version).ID, Version: version}
+}
+
+// Covers reports whether a copy at p has come as far as a claim by the same log, or has passed an override above it.
+// So a claim that shows a loss is settled by either remedy: the origin's newer folders, or an override.
+func (p Position) Covers(claim Claim) bool {
+	switch {
+	case claim.Version == 0 || claim.Version < p.Restamped:
+		return true
+	case claim.Version > p.Highest:
+		return false
+	case claim.Term == 0 || p.TermOf(claim.Version) == Term{} && len(p.Terms) < MaxTerms:
+		return true // an older release did not record that term
+	}
+	return p.TermOf(claim.Version).ID == claim.Term
+}
