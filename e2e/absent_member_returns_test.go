@@ -101,7 +101,7 @@ func TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns(t *testing.
 			}
 			c.startAll(forgetter, laggard)
 			c.checkStuck(trainer.publisher, "freshet override")
-			t.Log(c.mustCommand("override", "--accept-data-loss"))
+			c.overrideOnceRegionsAreSafe()
 			c.awaitLeaderOfOnlyGroup()
 
 			c.must(absent.Start())
@@ -189,7 +189,7 @@ func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
 			}
 			c.startAll(forgetter, laggard)
 			c.checkStuck(trainer.publisher, "freshet override")
-			t.Log(c.mustCommand("override", "--accept-data-loss"))
+			c.overrideOnceRegionsAreSafe()
 
 			restarted := newTrainer(c.publisher("restarted"))
 			var ids []uint64

@@ -11,7 +11,9 @@ import (
 )
 
 func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
-	c := start(t, smallest())
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
 	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
 	kept, lost, later := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
 	c.publishUsers(trainer, 1, kept, nil)
@@ -22,14 +24,18 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
 
 	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
+	// It takes those publishes only because the region is out of its reach.
+	c.SetCut("europe", c.Origins, true)
 	c.restartOn(backups, c.Origins...)
-	c.awaitStatus(`CRITICAL europe-relay-\d: holds publishes that the origin has lost.*freshet override`)
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 3, later, nil)
+	c.SetCut("europe", c.Origins, false)
+	c.awaitStatus(`CRITICAL europe-relay-\d: holds publishes that the origin has lost.*freshet override`)
 	c.stopAll(c.Origins...)
 	c.startAll(c.Origins...)
 	c.awaitWhole()
 	c.awaitStatus(`(?s)holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.expectNoAcknowledgement(trainer.publisher)
 	if output, err := c.command("verify"); err == nil {
 		t.Errorf("verify finds nothing wrong:\n%s", output)
 	}
@@ -51,7 +57,18 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 		}
 		return nil
 	})
-	c.awaitStatus("All is well")
+
+	// The override has destroyed nothing, although nobody salvaged first.
+	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
+	c.mustCommand("import", c.salvageSetAside(c.Relays["europe"]...))
+	c.must(c.originHas(c.origin(), trainer, "users", all))
+	c.await(func() error {
+		if rows := c.awaitUsers(host, all); slices.Contains(rows.Found, false) {
+			return fmt.Errorf("the host lacks some users: %v", rows.Found)
+		}
+		return nil
+	})
+	c.awaitWellWithoutSetAsideRows()
 }
 
 func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
@@ -128,8 +145,8 @@ func TestAnOverrideGetsAboveAnEarlierOneThatWasLost(t *testing.T) {
 		c.awaitWhole()
 		c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 		c.mustCommand("override", "--accept-data-loss")
-		c.awaitStatus("All is well")
 		witness.awaitOrigins(host)
+		c.awaitWellWithoutSetAsideRows()
 	}
 }
 

@@ -189,8 +189,7 @@ func TestOneNodeGoesOnAloneOnlyWhenOverridden(t *testing.T) {
 	if _, err := c.command("override"); err == nil {
 		t.Fatal("an override needs no consent")
 	}
-	_, err := c.command("override", "--accept-data-loss")
-	c.must(err)
+	c.overrideOnceRegionsAreSafe()
 	c.awaitWhole()
 	c.checkOrigin(trainer)
 	c.learnRestampedVersions(trainer)

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // In each of these tests `freshet override` may refuse. What it may not do is destroy the last copy of an acknowledged row.
@@ -63,9 +62,6 @@ func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
 
 // Two disks are lost for good. The region has every publish, and is connected to the survivor throughout.
 func TestAnOverrideKeepsWhatAConnectedRegionHolds(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(50)
 	c.leaveBehind(trainer, func() {
@@ -154,9 +150,7 @@ func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
 	c.leaveBehind(newTrainer(replaced), func() {
 		c.publishUsers(newTrainer(c.publisher("trainer")), 2, hundredUsers(0), nil)
 	})
-	if output, err := c.command("override", "--accept-data-loss"); err != nil {
-		t.Skipf("the override was refused: %s", output)
-	}
+	c.overrideOnceRegionsAreSafe()
 	c.restartOn(nil, c.Origins[1:]...)
 	c.awaitWhole()
 	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
@@ -178,7 +172,7 @@ func TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer(t *testing.
 		c.publishUsers(trainer, 2, []uint64{changed, writtenSince, added}, []uint64{deleted})
 	})
 	c.must(os.RemoveAll(c.Origins[1].Data))
-	c.mustCommand("override", "--accept-data-loss")
+	c.overrideOnceRegionsAreSafe()
 	c.must(c.Origins[1].Start())
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 3, []uint64{writtenSince}, nil)
@@ -215,7 +209,7 @@ func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
 
 	c.restartOn(newer, returning)
 	c.awaitNotReady(returning, "its log differs")
-	c.mustCommand("override", "--accept-data-loss")
+	c.overrideOnceRegionsAreSafe()
 	c.awaitWhole()
 	for group := range 3 {
 		c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+: \d+ rows may be newer there or at the origin`, group))

@@ -3,6 +3,9 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
@@ -70,7 +73,10 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 	others[1].Kill()
 	c.must(survivor.Start())
 	c.checkStuck(trainer.publisher, "freshet override")
-	c.mustCommand("override", "--accept-data-loss")
+	if output, err := c.command("override", "--accept-data-loss"); err == nil {
+		t.Fatalf("the override went ahead before Europe's rows were safe:\n%s", output)
+	}
+	c.overrideOnceRegionsAreSafe()
 	c.restartOn(nil, others...) // their disks would bring the rows back
 	c.awaitWhole()
 
@@ -88,6 +94,21 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 			t.Errorf("%s does not serve the survivor's rows: it finds %v", host.Name, rows.Found)
 		}
 	}
+
+	// Every node has kept the lost rows, in the region that was cut off too.
+	lost := []rowName{{"users", changed}, {"users", added}}
+	for _, node := range slices.Concat(c.Serving("asia"), c.Serving("europe")) {
+		files := strings.Join(slices.Collect(maps.Values(c.contents(c.salvageSetAside(node)))), "")
+		for _, name := range lost {
+			if !strings.Contains(files, string(trainer.latest(name).value)) {
+				t.Errorf("%s has not set %v aside", node.Name, name)
+			}
+		}
+	}
+	c.mustCommand("import", c.salvageSetAside(c.Relays["asia"]...))
+	c.must(c.originHas(c.origin(), trainer, "users", []uint64{changed, added, untouched}))
+	witness.awaitOrigins(asia)
+	witness.awaitOrigins(europe)
 }
 
 // learnRestampedVersions adds to a trainer's history the versions that an override has given its rows.

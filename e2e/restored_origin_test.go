@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // backUpOrigin restarts the origin, and returns copies of its folders.
@@ -26,9 +25,6 @@ func (c cluster) backUpOrigin() map[*local.Process]string {
 
 // The origin is started on old volumes by mistake, and says so. The operator follows the first remedy of docs/recovery.md.
 func TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(2000)
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
@@ -176,9 +172,6 @@ func goneBack(rows *client.Rows, served []uint64) (count int) {
 }
 
 func TestARelayDoesNotGoBackwardWhileItsHostSaysThatTheOriginIsBehind(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, ids, served := onlyTheHostIsAhead(t)
 	time.Sleep(3 * time.Second)
 	for _, relay := range c.Relays["europe"] {
@@ -190,9 +183,6 @@ func TestARelayDoesNotGoBackwardWhileItsHostSaysThatTheOriginIsBehind(t *testing
 
 // docs/recovery.md has the operator restart such a host on an empty folder.
 func TestAnOverrideTakesAHostForwardWhenOnlyHostsAreAhead(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, ids, served := onlyTheHostIsAhead(t)
 	output, _ := c.command("override", "--accept-data-loss")
 	t.Logf("override says:\n%s", output)
@@ -205,9 +195,6 @@ func TestAnOverrideTakesAHostForwardWhenOnlyHostsAreAhead(t *testing.T) {
 
 // The host has told status that it holds publishes which the origin has lost, and its relays are empty.
 func TestAHostThatKnowsItHasTheLastCopyKeepsItThroughACrash(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, ids, _ := onlyTheHostIsAhead(t)
 	host, rescued := c.Hosts[0], t.TempDir()
 	last := c.awaitUsers(host, ids).Value(0)

@@ -197,9 +197,11 @@ func TestASalvageTakesRowsThatOnlyOneOfItsFoldersHas(t *testing.T) {
 }
 
 // docs/recovery.md: "To keep the region's rows, salvage them, override as below, and import them."
-// The restored origin takes publishes until somebody notices, and the region is fed none of them.
+// The restored origin takes publishes for as long as the region is out of its reach.
 func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
-	c := start(t, smallest())
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
 	trainer, relay := newTrainer(c.publisher("trainer")), c.Relays["europe"][0]
 	inBackup, inRegion, onOrigin := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
 	c.publishUsers(trainer, 1, inBackup, nil)
@@ -208,8 +210,10 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	c.publishUsers(trainer, 2, inRegion, nil)
 	c.awaitEqual(trainer)
 	c.expectNothingToMend()
+	c.SetCut("europe", c.Origins, true)
 	c.restartOn(backups, c.Origins...)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, onOrigin, nil)
+	c.SetCut("europe", c.Origins, false)
 	c.awaitWhole()
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 

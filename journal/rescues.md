@@ -19,7 +19,8 @@ The design is to notice every fork, stop, let the operator say which history sta
 - **A member that an override has left out** applies its whole log, and saves its rows in a folder `aside-*` beside it, in the format of a relay's. Only then does it rejoin.
   Status names that folder, and `salvage` reads it. The node merges it into the group as an import would (see 6), with its deletes, and removes it
   only once every change in it is in the group or was written over since. A member that is outvoted keeps its rows too, and merges none.
-- **A connected region that is ahead** makes the override refuse, until `--salvaged` names a salvage that covers it. No flag skips that: to drop the rows, salvage them and do not import.
+- **A relay or host** writes a partition to a folder `set-aside-N` before it follows an override that has lost some of its rows. That holds for a region that was cut off too.
+  A connected relay that is ahead makes the override refuse until it has done so. No flag skips that: to drop the rows, delete the folder.
   Rows are not signed, so only the operator's import takes them from a relay or host.
 
 ## 3. An override asks first and acts second
@@ -37,7 +38,9 @@ Where a group has a leader, the same command logs the override's entry if a regi
 
 ## 4. An origin remembers a copy that is ahead of it
 
-It records that in its log. Until an override it acknowledges no publish and vouches for no copy. A host's folder remembers which terms it has served.
+A *claim* is a term's id and a version that it issued. Each relay sends its claims to every origin node, and a group logs each relay whose claim it lacks.
+With one such witness it feeds nothing to that region. With two it acknowledges no publish and feeds nobody. Only an override clears them.
+A relay's or host's folder keeps its own newest claim. A restarted copy refuses until it has reached that, and those of its neighbours.
 No host's word, and no single relay's, stops publishes or another region.
 
 ## 5. The catalog follows the history
@@ -56,9 +59,9 @@ and the origin has not written it since. Where it cannot tell, it keeps its own 
 |---|---|
 | no leader, and members are gone for good | `freshet override --accept-data-loss` |
 | a member differs | Restart the nodes on the folders that should stand. Or override: the members that agree stand, and the other's rows are merged. |
-| a region is ahead | `freshet salvage DIR`, then `freshet import DIR`, then `freshet override --accept-data-loss --salvaged DIR`. A group without a leader takes the import after the override. |
+| a region is ahead | Restart the origin on its newer folders. Or override, then `freshet salvage` the `set-aside-*` folders, and `freshet import` that. |
 
 ## What no design can do
 
-If every copy that knew of a publish is gone or out of reach, nothing shows that it was lost, and an override replaces it in a region that returns later.
+If every copy that knew of a publish is gone or out of reach, nothing shows that it was lost. A region that returns after an override sets its rows aside.
 Terms from before the upgrade to this release have no id on record, and are compared by number.

@@ -55,6 +55,8 @@ func (w *world) crash(n *node) {
 	w.stop(n)
 	damage := pick(w.random, "its", "its", "an empty", "an old", "a damaged")
 	switch {
+	case w.mustKeepDisk(n):
+		damage = "its"
 	case damage == "an empty":
 		n.disk = disk.NewMemory()
 	case damage == "an old" && len(n.images) > 0:

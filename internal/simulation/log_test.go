@@ -22,12 +22,13 @@ func (l nodeLog) Write(line []byte) (int, error) {
 	w := l.world
 	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
 	planted := w.unchecked != nil || len(w.flipped) > 0
-	// Until an override has lost some of the log, all copies have one history.
-	parted := bytes.Contains(line, []byte("has followed another log")) && w.terms.Restamped == 0
+	// Until an override or a restore has lost some of the log, all copies have one history.
+	parted := bytes.Contains(line, []byte("has followed another log")) && w.terms.Restamped == 0 && w.backedUp == 0
 	if parted || !planted && bytes.Contains(line, []byte(coding.ErrBase.Error())) {
 		w.t.Errorf("at %v: %s: %s", w.now, l.node.Name, line)
 	}
-	if !planted && bytes.Contains(line, []byte("level=ERROR")) {
+	lost := w.backedUp != 0 && bytes.Contains(line, []byte("a host offered a row that the origin has no record of"))
+	if !planted && !lost && bytes.Contains(line, []byte("level=ERROR")) {
 		w.t.Errorf("at %v: %s blames a machine that has done nothing wrong: %s", w.now, l.node.Name, line)
 	}
 	return len(line), nil

@@ -9,6 +9,7 @@ import (
 	terms "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 // origin is what Raft guarantees to the copies above it.
@@ -26,7 +27,7 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, a drop, an override, a catalog, an election, or a note for one partition.
+// entry is a publish, a drop, an override, a catalog, an election, a witness, or a note for one partition.
 type entry struct {
 	version  row.Version
 	terms    terms.History
@@ -37,6 +38,7 @@ type entry struct {
 	catalog  *catalog.Catalog
 	note     []byte
 	noteFor  partition.ID
+	witness  *lineage.Witness
 }
 
 // member is one origin node's place in the log.
@@ -45,6 +47,7 @@ type member struct {
 	// isolated: it hears nothing of the log, and if it led, believes that it still does.
 	isolated  bool
 	nextAudit time.Duration
+	lineage   *lineage.Refusals
 }
 
 func (n *node) following() bool { return n.running() && !n.isolated }
@@ -108,6 +111,9 @@ func (w *world) follow(n *node) {
 		}
 	}
 	w.applyLog(n, len(w.log))
+	if w.leader != nil {
+		w.reviewClaims(n)
+	}
 }
 
 func (w *world) applyLog(n *node, end int) {
@@ -124,6 +130,14 @@ func (w *world) applyLog(n *node, end int) {
 			n.exporter.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
 			continue
 		}
+		if e.witness != nil {
+			n.lineage.Record(*e.witness)
+			continue
+		}
+		if e.override {
+			n.lineage.Forget()
+		}
+		n.lineage.Issue(e.terms, e.version)
 		w.issued[e.version] = true
 		for p, writes := range e.writes {
 			n.exporter.Copy(partition.ID(p)).SetHistory(e.terms, false)

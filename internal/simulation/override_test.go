@@ -27,6 +27,10 @@ func (w *world) override(lost int) {
 	w.issue(survivor.NextEra(w.wallClock))
 	w.terms.Restamped = w.version
 	w.logf("an override goes back to %d, and on to %d", survivor, w.version)
+	if w.newer != nil {
+		survivor = w.backedUp // what was published onto the backup changed no row
+	}
+	w.endRestore()
 	for _, h := range w.rows {
 		h.states = append(h.states, state{version: w.version, value: h.states[h.at(survivor)].value, published: w.now})
 	}

@@ -89,7 +89,8 @@ func (h *history) change(random *rand.Rand, to grid.Grid, version row.Version, n
 // check looks at a few rows on every node.
 func (w *world) check() {
 	for _, n := range w.nodes {
-		if !n.running() || n == w.unchecked {
+		// The record has one history, and a restored origin's log has another in it.
+		if !n.running() || n == w.unchecked || n.Role == replica.Origin && w.backedUp != 0 {
 			continue
 		}
 		copies := n.replica.Status(w.clock(n)).Copies
@@ -105,7 +106,7 @@ func (w *world) check() {
 // checkLeaps looks at every row when a frontier moves after standing still,
 // as it does at the start of a session. A hole made then is soon filled, and a sample would miss it.
 func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
-	if err := n.replica.Incidents(w.clock(n)); err != nil && strings.Contains(err.Error(), "holds publishes that the origin has lost") {
+	if err := n.replica.Incidents(w.clock(n)); err != nil && strings.Contains(err.Error(), "publishes that the origin has lost") && !w.expectsAlarms() {
 		w.fatalf("%s raises a false alarm: %v", n.Name, err)
 	}
 	for p, status := range copies {
@@ -136,7 +137,11 @@ func (w *world) read(n *node, h *history) (held row.Row, position int) {
 	})
 	position = h.at(held.Version)
 	published := h.states[position]
-	if held.Version > w.version || !bytes.Equal(held.Value, published.value) || !held.Deleted() && held.Version != published.version {
+	newest := w.version
+	if w.newer != nil {
+		newest = max(newest, w.newer.version)
+	}
+	if held.Version > newest || !bytes.Equal(held.Value, published.value) || !held.Deleted() && held.Version != published.version {
 		w.fatalf("%s has a value of %v at version %d that was never published (deleted: %v)", n.Name, h, held.Version, held.Deleted())
 	}
 	return held, position
@@ -180,7 +185,7 @@ func (w *world) checkPromises(n *node, h *history) {
 		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
 	}
 	h.served[n] = held.Version
-	if position+1 < len(h.states) && w.now-h.states[position+1].published > bound {
+	if position+1 < len(h.states) && w.now-h.states[position+1].published > bound && n.Site != w.unaware {
 		w.fatalf("%s served %v when it was %v stale", n.Name, h, w.now-h.states[position+1].published)
 	}
 }

@@ -79,9 +79,6 @@ func TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed(t *testing.T) {
 // A session that opens while its sender has given its rows their new versions, but has not passed the override, has no checks.
 // TestAnOverrideSendsNoRowThatHasKeptItsValue comes upon this by chance, with 8 of the seeds from 0 to 89.
 func TestASessionThatOpensInTheMiddleOfAnOverrideIsSentNoRowAgain(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, reconnects := range map[string]bool{"control": false, "a host reconnects": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

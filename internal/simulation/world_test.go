@@ -45,6 +45,7 @@ type world struct {
 
 	network
 	origin
+	restoring
 	record
 	witness witness
 	// membership is nil in a world whose relays never change, which has no catalog.

@@ -19,7 +19,7 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
 		return false
 	}
-	return !c.isBehind(now, peer, request, theirs)
+	return !c.isBehind(now, peer, request, theirs) && !c.withholdsFrom(peer.Remote.Site)
 }
 
 // Subscription is a relay's request to be fed, as Options.Admit sees it.
@@ -30,6 +30,8 @@ type Subscription struct {
 	Theirs, Own row.Version
 	// Diverged says that the relay has followed another log, and that no override covers it.
 	Diverged bool
+	// Known is the highest mark that the relay has had, in this life or an earlier one.
+	Known history.Claim
 }
 
 // isBehind reports whether a subscriber knows of versions that this origin copy lacks.
@@ -37,7 +39,7 @@ type Subscription struct {
 // the region would take new rows for old ones, and our marks for proof that it lacks
 // nothing. So it gets no session, and goes stale, until an operator overrides. Package lineage tells the two apart.
 func (c *Copy) isBehind(now time.Duration, peer *replica.Peer, request *wire.Subscribe, position history.Position) bool {
-	theirs, ours := row.Version(max(request.Frontier, request.Marked)), c.Partition.Rows.Frontier
+	theirs, ours := row.Version(max(request.Frontier, request.Marked, request.Known.GetVersion())), c.Partition.Rows.Frontier
 	// Rows above the relay's frontier count too. But nobody else issues versions in our own term, so
 	// there one that is above ours is a flipped bit, which our marks will show up; see replica.Copy.CheckCeiling.
 	own, term := c.Position(), position.Term()
@@ -45,6 +47,7 @@ func (c *Copy) isBehind(now time.Duration, peer *replica.Peer, request *wire.Sub
 		theirs = max(theirs, position.Highest)
 	}
 	s := Subscription{Relay: peer.Remote.Name, Partition: c.ID, Theirs: theirs, Own: ours, Diverged: !own.MayFeed(position)}
+	s.Known = replica.DecodeClaim(request.Known)
 	admitted := c.node.options.Admit == nil || c.node.options.Admit(now, s)
 	if admitted && !s.Diverged && theirs <= ours {
 		return false

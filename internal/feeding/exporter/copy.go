@@ -27,6 +27,8 @@ type Copy struct {
 	nextNote     time.Duration
 	// nextWarning spaces out the warnings of isBehind.
 	nextWarning time.Duration
+	// witnesses is from SetWitnesses.
+	witnesses []replica.Doubt
 	// inquiries are the questions to relays that are still open.
 	inquiries []*Inquiry
 	// recent is a sample of what the regions have lately looked up.

@@ -24,6 +24,8 @@ type Options struct {
 	Regions []string
 	// Admit, if set, may refuse a subscription. It is called under the copy's lock.
 	Admit func(now time.Duration, s Subscription) bool
+	// Listed, if set, says which relays belong to a region. One that has been removed is no witness; see claims.go.
+	Listed func(relay, region string) bool
 	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
 	Lenders map[string]string
 	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
@@ -33,9 +35,10 @@ type Options struct {
 // Node is an origin node's copies and peers.
 type Node struct {
 	*replica.Node
-	Senders *share.Senders
-	Witness *share.Witness
-	options Options
+	Senders     *share.Senders
+	Witness     *share.Witness
+	options     Options
+	testimonies testimonies
 }
 
 // New returns a node that holds no partition yet.
@@ -44,7 +47,7 @@ func New(options Options) *Node {
 	n.Node = replica.New(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
-		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks()},
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks()},
 		NoteDeliveries: true,
 		CatalogChanged: n.followCatalog,
 	})

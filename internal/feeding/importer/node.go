@@ -6,6 +6,7 @@
 //   - membership.go keeps it from importing while it joins or leaves;
 //   - diversion.go goes round a slow link;
 //   - refill.go takes lost rows back from a host, if the sender vouches for them;
+//   - claims.go tells the origin how far the relay has got, in case the origin has lost some of that;
 //   - reads.go passes the region's lookups on to the sender.
 package importer
 
@@ -45,9 +46,10 @@ type Node struct {
 	Senders *share.Senders
 	Loans   *share.Loans
 
-	options Options
-	traffic traffic
-	flaps   flaps
+	options  Options
+	traffic  traffic
+	flaps    flaps
+	claimant claimant
 }
 
 // New returns a relay that holds no partition yet.
@@ -62,7 +64,7 @@ func New(options Options) *Node {
 	n.Node = serving.NewNode(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
 		Direction:      direction,
-		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}},
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}, n.claimHooks()},
 		AfterTick:      n.afterTick,
 		CatalogChanged: n.followCatalog,
 	})
@@ -82,6 +84,7 @@ func direction(remote replica.Identity) replica.Direction {
 
 func (n *Node) afterTick(now time.Duration) {
 	n.traffic.endTick()
+	n.listClaims(now)
 	for base := range n.Copies {
 		base.Policy.(*relayCopy).countOwnLookups(now)
 	}

@@ -21,18 +21,22 @@ const (
 	MaxMessages = 16 << 10
 )
 
+// MaxClaims is how many claims a frame may carry. So many fit in the size of a relay's report.
+func MaxClaims(partitions int) int { return 1000 + partitions }
+
 // bytesForEachName is how much of a peer's report limit one entry of its health report counts as.
 const bytesForEachName = 32
 
-// The numbers of Frame.messages and Frame.health.
+// The numbers of Frame.messages, Frame.health and Frame.claims.
 var (
 	messagesField = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("messages").Number()
 	healthField   = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("health").Number()
+	claimsField   = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("claims").Number()
 )
 
 // decodeFrame decodes a frame, unless it is over a limit.
 func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
-	messages, healthBytes := 0, 0
+	messages, healthBytes, claimsBytes := 0, 0, 0
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
 		if length < 0 {
@@ -43,6 +47,8 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 			messages++
 		case healthField:
 			healthBytes += length
+		case claimsField:
+			claimsBytes += length
 		}
 		rest = rest[length:]
 	}
@@ -51,6 +57,9 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	}
 	if healthBytes > c.options.MaxReport {
 		return fmt.Errorf("its health report has %d bytes, and the limit is %d", healthBytes, c.options.MaxReport)
+	}
+	if claimsBytes > c.options.MaxReport {
+		return fmt.Errorf("its claims have %d bytes, and the limit is %d", claimsBytes, c.options.MaxReport)
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, frame); err != nil {
 		return err

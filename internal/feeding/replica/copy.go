@@ -39,6 +39,8 @@ type Copy struct {
 	// audits counts the audits of this copy that have finished.
 	audits     int
 	divergence divergence
+	doubting   doubting
+	lostRows   lostRows
 	upkeep     upkeep
 }
 
@@ -122,6 +124,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.RepairIfDamaged(now)
 	c.endRemoved()
 	c.endSilentSessions(now)
+	c.tickDoubts(now)
 	c.Policy.Tick(now, peers, next)
 	c.tickHealth()
 	c.endNeedless()

@@ -102,7 +102,7 @@ func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
 	onLostLog := senderIsCurrent && !c.isCurrent(now)
 	lasted := c.divergence.onLostLog.Follow(now, onLostLog, currentFor)
 	if onLostLog && lasted {
-		c.Node.incidents.noteLostLog(now)
+		c.noteLostRows(now)
 	}
 }
 

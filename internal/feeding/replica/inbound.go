@@ -61,6 +61,9 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	}
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.Partition.Subscribe()
+	if c.doubting.known.Version != 0 {
+		request.Known = EncodeClaim(c.doubting.known)
+	}
 	if peer.Local() {
 		request.TakesForwarded = true
 	} else {
@@ -172,11 +175,25 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		in.Unsubscribe()
 		return
 	}
-	if err := in.apply(context, incarnation, message); err != nil {
+	if c.awaitsSettingAside(sender, before) {
+		in.Unsubscribe()
+		c.retryAt[in.Peer] = context.Now + retryAfterSettingAside
+		return
+	}
+	err := in.apply(context, incarnation, message)
+	if err != nil {
 		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
 		in.Unsubscribe()
 	}
 	c.followHistory(sender, before.Highest)
+	if c.Partition.Rows.History.Restamped > before.Restamped {
+		c.EndOutboundIf(func(out *Outbound) bool { return c.passingOverride(out.Claimed) })
+	}
+	// Not before: by the old history, the new marks could seem to settle a doubt.
+	if progress := message.GetProgress(); progress != nil && err == nil {
+		in.hearProgress(context.Now, progress)
+		c.Policy.HandleProgress(context.Now, in)
+	}
 }
 
 // apply does what a message says. After an error the session must end.
@@ -222,7 +239,6 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		c.endConflicting()
 	case message.GetProgress() != nil:
 		c.endBelowHorizon()
-		c.Policy.HandleProgress(context.Now, in)
 	case c.Partition.Changed != changed:
 		c.notifyLacking()
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,6 +22,9 @@ type incidents struct {
 	falseAt   time.Duration
 	// lostLogUntil is a little after a copy last found that it holds what the origin has lost.
 	lostLogUntil time.Duration
+	// doubtUntil is a little after a copy was last kept from being restored by what witness has had.
+	doubtUntil time.Duration
+	witness    string
 }
 
 func (i *incidents) noteRepair(now time.Duration) {
@@ -44,6 +48,14 @@ func (i *incidents) noteLostLog(now time.Duration) {
 	i.lostLogUntil = now + 5*retryAfterDiverged
 }
 
+func (i *incidents) noteDoubt(now time.Duration, witness string) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if witness != "" || now >= i.doubtUntil {
+		i.doubtUntil, i.witness = now+retryAfterDiverged, cmp.Or(witness, "another node of its region")
+	}
+}
+
 // Incidents says what a relay or host has lately come through and what to do about it, or returns nil.
 func (n *Node) Incidents(now time.Duration) error {
 	i := &n.incidents
@@ -52,7 +64,10 @@ func (n *Node) Incidents(now time.Duration) error {
 	var lostLog, memory, refill error
 	if i.lostLogUntil != 0 && now < i.lostLogUntil {
 		lostLog = errors.New("holds publishes that the origin has lost, and takes no more: restart the origin on its newest folders, " +
-			"or else `freshet salvage` this folder and then empty it")
+			"or else see `freshet override --help`")
+	} else if i.doubtUntil != 0 && now < i.doubtUntil {
+		lostLog = fmt.Errorf("refuses lookups, because %s has seen publishes that the origin has lost: restart the origin on its newest folders, "+
+			"or else see `freshet override --help`", i.witness)
 	}
 	if i.repairs > 0 && now-i.repairedAt < rememberIncidents {
 		memory = fmt.Errorf("found damaged rows in memory and fetched them again (repairs since its start: %d): check this machine's memory", i.repairs)

@@ -53,6 +53,8 @@ type Node struct {
 	catalog   knownCatalog
 	incidents incidents
 	checkups  checkups
+	// setsAside says that the driver has called KeepLostRows.
+	setsAside atomic.Bool
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.

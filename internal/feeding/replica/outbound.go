@@ -77,7 +77,8 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	}
 	out := &Outbound{Session: s, movedAt: now, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
-	if s.Peer.Removed() || !c.Policy.Admit(now, s.Peer, request, theirs) || !out.attachFeed(now) {
+	c.hearSubscriber(now, s.Peer, request, theirs)
+	if s.Peer.Removed() || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.Claimed) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}
@@ -89,6 +90,14 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}
 	out.notify()
+}
+
+// passingOverride reports whether the copy has begun to follow an override, and a receiver with this frontier should wait until it has done so.
+// Its rows have their new versions before its frontier passes the override, and only then does it offer checks (feed/vouch.go).
+// A comparison in between would find every row newer, and send them all. A receiver that has nothing need not wait.
+func (c *Copy) passingOverride(receiver row.Version) bool {
+	restamped := c.Position().Restamped
+	return c.Partition.Rows.Frontier < restamped && receiver != 0 && receiver < restamped
 }
 
 // attachFeed finds a session its feed. It fails if another relay of the same region has the better claim to that.
@@ -164,6 +173,15 @@ func (out *Outbound) fail(err error) {
 func (c *Copy) EndOutbound() {
 	for _, out := range slices.Clone(c.Outbound) {
 		out.end()
+	}
+}
+
+// EndOutboundIf ends some of them.
+func (c *Copy) EndOutboundIf(ends func(*Outbound) bool) {
+	for _, out := range slices.Clone(c.Outbound) {
+		if ends(out) {
+			out.end()
+		}
 	}
 }
 
@@ -266,7 +284,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	sentSome := len(messages) > before
 	if turn.Ping != 0 && (turn.Ping != out.answered || out.Sender.HasNews(restored)) {
 		if progress := out.Sender.Progress(turn.PingArrived, restored); progress != nil {
-			out.answered = turn.Ping
+			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
 			promised := row.Version(progress.From + progress.Advance)
 			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})

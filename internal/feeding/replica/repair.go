@@ -49,10 +49,10 @@ const ceilingDelay = 5 * time.Second
 // So a sample is dated not by the tick that takes it, but by the next.
 type ceilingSample struct {
 	version row.Version
-	// frontier is the copy's at the same time.
-	frontier row.Version
-	dated    bool
-	at       time.Duration
+	// issued is the copy's frontier or its highest mark at the same time, but no more than version.
+	issued row.Version
+	dated  bool
+	at     time.Duration
 }
 
 // CheckCeiling holds the ceiling to the origin's own word. The ceiling follows the rows that
@@ -63,17 +63,22 @@ func (c *Copy) CheckCeiling(now time.Duration) {
 	switch {
 	case rows.Searching():
 	case sample.version == 0:
-		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
+		*sample = c.sampleCeiling()
 	case !sample.dated:
 		sample.dated, sample.at = true, now
 	case len(timeline.After(sample.at+ceilingDelay)) > 0:
-		if sample.frontier > timeline.Newest() {
-			// No flipped row moves a frontier. The origin has lost these rows, and has issued nothing since, so no term shows it yet.
-			c.Node.incidents.noteLostLog(now)
+		if sample.issued > timeline.Newest() {
+			// No flipped row moves a frontier or a mark. The origin has lost these rows, and has issued nothing since, so no term shows it yet.
+			c.noteLostRows(now)
 		} else if sample.version > timeline.Newest() {
 			// Sound rows that have arrived since the last mark go too, and are fetched again.
 			rows.LowerCeiling(timeline.Newest())
 		}
-		*sample = ceilingSample{version: rows.Ceiling(), frontier: min(rows.Frontier, rows.Ceiling())}
+		*sample = c.sampleCeiling()
 	}
+}
+
+func (c *Copy) sampleCeiling() ceilingSample {
+	rows := c.Partition.Rows
+	return ceilingSample{version: rows.Ceiling(), issued: min(max(rows.Frontier, c.doubting.known.Version), rows.Ceiling())}
 }

@@ -98,8 +98,9 @@ func (c *Copy) Verify(now time.Duration) {
 }
 
 // BecomeRestored ends Restoring or Repairing. The caller has proved that the copy holds all that it may have served or fed.
+// Every such proof rests on the origin having lost nothing, so none counts while that is in doubt; see replica/doubts.go.
 func (c *Copy) BecomeRestored() {
-	if c.recovery != restored {
+	if c.recovery != restored && !c.InDoubt() {
 		c.recovery = restored
 		c.NotifyAll() // the copy's own receivers may be waiting to hear this
 	}

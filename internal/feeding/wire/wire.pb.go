@@ -26,6 +26,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Claim_Kind int32
+
+const (
+	Claim_KIND_UNSPECIFIED Claim_Kind = 0
+	// A mark that the relay has had.
+	Claim_KIND_KNOWN Claim_Kind = 1
+	// The highest version among its rows, or among those that it has set aside too.
+	Claim_KIND_HELD      Claim_Kind = 2
+	Claim_KIND_SET_ASIDE Claim_Kind = 3
+	// A mark that one of its hosts says that it has had, and that the relay has found the origin to lack.
+	Claim_KIND_HOSTS Claim_Kind = 4
+)
+
+// Enum value maps for Claim_Kind.
+var (
+	Claim_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_KNOWN",
+		2: "KIND_HELD",
+		3: "KIND_SET_ASIDE",
+		4: "KIND_HOSTS",
+	}
+	Claim_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_KNOWN":       1,
+		"KIND_HELD":        2,
+		"KIND_SET_ASIDE":   3,
+		"KIND_HOSTS":       4,
+	}
+)
+
+func (x Claim_Kind) Enum() *Claim_Kind {
+	p := new(Claim_Kind)
+	*p = x
+	return p
+}
+
+func (x Claim_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Claim_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_proto_enumTypes[0].Descriptor()
+}
+
+func (Claim_Kind) Type() protoreflect.EnumType {
+	return &file_wire_proto_enumTypes[0]
+}
+
+func (x Claim_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Claim_Kind.Descriptor instead.
+func (Claim_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Microseconds since the connection opened, on the sender's clock. Never zero.
@@ -62,7 +120,10 @@ type Frame struct {
 	// Set with a ping, to the relay whose share the sender may borrow. Replaces the last one.
 	Forwarding *Forwarding `protobuf:"bytes,140,opt,name=forwarding,proto3" json:"forwarding,omitempty"`
 	// Set with a ping, to the relay that may borrow the sender's share. Replaces the last one.
-	Sublease      *Sublease `protobuf:"bytes,141,opt,name=sublease,proto3" json:"sublease,omitempty"`
+	Sublease *Sublease `protobuf:"bytes,141,opt,name=sublease,proto3" json:"sublease,omitempty"`
+	// From a relay to an origin node: how far its copies have got. Replaces the last ones.
+	// The other way: the groups and terms of which the relay should set its rows aside.
+	Claims        *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +284,136 @@ func (x *Frame) GetSublease() *Sublease {
 	return nil
 }
 
+func (x *Frame) GetClaims() *Claims {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// Claim says that a term once issued a version; see package history.
+type Claim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// In a frame's claims.
+	Group uint32     `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Kind  Claim_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=freshet.wire.Claim_Kind" json:"kind,omitempty"`
+	// In a Progress: the region in which the claim was made.
+	Region        string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Claim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Claim) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Claim) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Claim) GetKind() Claim_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Claim_KIND_UNSPECIFIED
+}
+
+func (x *Claim) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+type Claims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claims) Reset() {
+	*x = Claims{}
+	mi := &file_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claims) ProtoMessage() {}
+
+func (x *Claims) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claims.ProtoReflect.Descriptor instead.
+func (*Claims) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Claims) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // SignedCatalog is an encoded catalog, and under TLS an origin node's signature of it.
 type SignedCatalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -234,7 +425,7 @@ type SignedCatalog struct {
 
 func (x *SignedCatalog) Reset() {
 	*x = SignedCatalog{}
-	mi := &file_wire_proto_msgTypes[1]
+	mi := &file_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +437,7 @@ func (x *SignedCatalog) String() string {
 func (*SignedCatalog) ProtoMessage() {}
 
 func (x *SignedCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[1]
+	mi := &file_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +450,7 @@ func (x *SignedCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCatalog.ProtoReflect.Descriptor instead.
 func (*SignedCatalog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{1}
+	return file_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignedCatalog) GetCatalog() []byte {
@@ -287,7 +478,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +490,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +503,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{2}
+	return file_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Forwarding) GetPartitions() map[string]uint32 {
@@ -338,7 +529,7 @@ type Sublease struct {
 
 func (x *Sublease) Reset() {
 	*x = Sublease{}
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +541,7 @@ func (x *Sublease) String() string {
 func (*Sublease) ProtoMessage() {}
 
 func (x *Sublease) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +554,7 @@ func (x *Sublease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sublease.ProtoReflect.Descriptor instead.
 func (*Sublease) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{3}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sublease) GetPing() uint64 {
@@ -412,7 +603,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +615,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +628,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Health) GetSiblings() []string {
@@ -517,7 +708,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +720,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +733,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Complaint) GetRelay() string {
@@ -602,7 +793,7 @@ type Backing struct {
 
 func (x *Backing) Reset() {
 	*x = Backing{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +805,7 @@ func (x *Backing) String() string {
 func (*Backing) ProtoMessage() {}
 
 func (x *Backing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +818,7 @@ func (x *Backing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backing.ProtoReflect.Descriptor instead.
 func (*Backing) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backing) GetPing() uint64 {
@@ -677,7 +868,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +880,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +893,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetFeeds() []byte {
@@ -775,7 +966,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +978,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +991,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Message) GetPartition() uint32 {
@@ -1140,7 +1331,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1343,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1356,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetIds() []uint64 {
@@ -1231,14 +1422,16 @@ type Subscribe struct {
 	// The receiver takes Forwarded, and answers with Receipt. An older release does not.
 	TakesForwarded bool `protobuf:"varint,85,opt,name=takes_forwarded,json=takesForwarded,proto3" json:"takes_forwarded,omitempty"`
 	// The receiver has just started, and would like its missing rows ahead of the comparison.
-	Fill          *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
+	Fill *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
+	// The highest mark that the receiver has had, in this life or an earlier one.
+	Known         *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1443,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1456,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscribe) GetFrontier() uint64 {
@@ -1364,6 +1557,13 @@ func (x *Subscribe) GetFill() *Fill {
 	return nil
 }
 
+func (x *Subscribe) GetKnown() *Claim {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 type Fill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver has no row above this version.
@@ -1374,7 +1574,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1586,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1599,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fill) GetAbove() uint64 {
@@ -1417,7 +1617,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1629,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1642,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 // Hurry says that a host refuses lookups until it has all that has changed so far.
@@ -1454,7 +1654,7 @@ type Hurry struct {
 
 func (x *Hurry) Reset() {
 	*x = Hurry{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1666,7 @@ func (x *Hurry) String() string {
 func (*Hurry) ProtoMessage() {}
 
 func (x *Hurry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1679,7 @@ func (x *Hurry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hurry.ProtoReflect.Descriptor instead.
 func (*Hurry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 type Start struct {
@@ -1502,7 +1702,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1714,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1727,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Start) GetFrontier() uint64 {
@@ -1592,7 +1792,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1804,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1817,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableSize) GetTable() uint64 {
@@ -1659,7 +1859,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1871,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1884,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Check) GetTable() uint64 {
@@ -1740,7 +1940,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1952,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1965,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checked) GetMatches() []byte {
@@ -1786,7 +1986,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1998,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2011,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -1836,7 +2036,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2048,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2061,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -1879,7 +2079,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2091,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2104,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -1957,7 +2157,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2169,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2182,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -2028,7 +2228,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2240,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2253,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -2122,7 +2322,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2334,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2347,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mend) GetSenderFrontier() uint64 {
@@ -2176,7 +2376,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2388,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2401,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -2262,7 +2462,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2474,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2487,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Forwarded) GetRows() *Rows {
@@ -2325,7 +2525,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2537,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2550,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Receipt) GetRun() uint64 {
@@ -2392,7 +2592,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2604,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2617,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -2488,7 +2688,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2700,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2713,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -2552,14 +2752,16 @@ type Progress struct {
 	// At some moment of this session the receiver lacked nothing of the sender's.
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The same, at a moment when the sender held all that it may ever have fed.
-	Restored      bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
+	Doubts        []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2773,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2786,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -2636,6 +2838,13 @@ func (x *Progress) GetRestored() bool {
 	return false
 }
 
+func (x *Progress) GetDoubts() []*Claim {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
 // Audited follows the last mend of an audit.
 type Audited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2645,7 +2854,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2866,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2879,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 // Reads counts a receiver's lookups since its last report.
@@ -2689,7 +2898,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2910,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2923,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -2763,7 +2972,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2984,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2997,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{32}
+	return file_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -2818,7 +3027,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +3039,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +3052,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -2886,7 +3095,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3107,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3120,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Wait) GetRegion() string {
@@ -2940,7 +3149,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3161,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3174,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -2994,7 +3203,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3215,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3228,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -3057,7 +3266,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3278,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3291,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -3111,7 +3320,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xb1\x05\n" +
+	"wire.proto\x12\ffreshet.wire\"\xe0\x05\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3134,7 +3343,24 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
 	"forwarding\x123\n" +
-	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\"G\n" +
+	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
+	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\"\xf2\x01\n" +
+	"\x05Claim\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05group\x12,\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.freshet.wire.Claim.KindR\x04kind\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"_\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_KNOWN\x10\x01\x12\r\n" +
+	"\tKIND_HELD\x10\x02\x12\x12\n" +
+	"\x0eKIND_SET_ASIDE\x10\x03\x12\x0e\n" +
+	"\n" +
+	"KIND_HOSTS\x10\x04\"5\n" +
+	"\x06Claims\x12+\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06claims\"G\n" +
 	"\rSignedCatalog\x12\x18\n" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +
@@ -3217,7 +3443,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xdb\x03\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\x87\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3235,7 +3461,8 @@ const file_wire_proto_rawDesc = "" +
 	"knowsGrids\x12/\n" +
 	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
-	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fillJ\x04\bF\x10G\"\x1c\n" +
+	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\x12*\n" +
+	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05knownJ\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
@@ -3314,7 +3541,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
-	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\xd9\x01\n" +
+	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\x87\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3323,7 +3550,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\x05 \x03(\x04R\n" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
-	"\brestored\x18\a \x01(\bR\brestoredJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
+	"\brestored\x18\a \x01(\bR\brestored\x12,\n" +
+	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubtsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
@@ -3369,94 +3597,103 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_wire_proto_goTypes = []any{
-	(*Frame)(nil),         // 0: freshet.wire.Frame
-	(*SignedCatalog)(nil), // 1: freshet.wire.SignedCatalog
-	(*Forwarding)(nil),    // 2: freshet.wire.Forwarding
-	(*Sublease)(nil),      // 3: freshet.wire.Sublease
-	(*Health)(nil),        // 4: freshet.wire.Health
-	(*Complaint)(nil),     // 5: freshet.wire.Complaint
-	(*Backing)(nil),       // 6: freshet.wire.Backing
-	(*Offer)(nil),         // 7: freshet.wire.Offer
-	(*Message)(nil),       // 8: freshet.wire.Message
-	(*Position)(nil),      // 9: freshet.wire.Position
-	(*Subscribe)(nil),     // 10: freshet.wire.Subscribe
-	(*Fill)(nil),          // 11: freshet.wire.Fill
-	(*Unsubscribe)(nil),   // 12: freshet.wire.Unsubscribe
-	(*Hurry)(nil),         // 13: freshet.wire.Hurry
-	(*Start)(nil),         // 14: freshet.wire.Start
-	(*TableSize)(nil),     // 15: freshet.wire.TableSize
-	(*Check)(nil),         // 16: freshet.wire.Check
-	(*Checked)(nil),       // 17: freshet.wire.Checked
-	(*Drop)(nil),          // 18: freshet.wire.Drop
-	(*End)(nil),           // 19: freshet.wire.End
-	(*Digests)(nil),       // 20: freshet.wire.Digests
-	(*Scope)(nil),         // 21: freshet.wire.Scope
-	(*Differences)(nil),   // 22: freshet.wire.Differences
-	(*Mend)(nil),          // 23: freshet.wire.Mend
-	(*Rows)(nil),          // 24: freshet.wire.Rows
-	(*Forwarded)(nil),     // 25: freshet.wire.Forwarded
-	(*Receipt)(nil),       // 26: freshet.wire.Receipt
-	(*Piece)(nil),         // 27: freshet.wire.Piece
-	(*Gone)(nil),          // 28: freshet.wire.Gone
-	(*Progress)(nil),      // 29: freshet.wire.Progress
-	(*Audited)(nil),       // 30: freshet.wire.Audited
-	(*Reads)(nil),         // 31: freshet.wire.Reads
-	(*Question)(nil),      // 32: freshet.wire.Question
-	(*Answer)(nil),        // 33: freshet.wire.Answer
-	(*Wait)(nil),          // 34: freshet.wire.Wait
-	(*Note)(nil),          // 35: freshet.wire.Note
-	(*Delivery)(nil),      // 36: freshet.wire.Delivery
-	(*Backlog)(nil),       // 37: freshet.wire.Backlog
-	nil,                   // 38: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 39: freshet.wire.Sublease.PartsEntry
+	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
+	(*Frame)(nil),         // 1: freshet.wire.Frame
+	(*Claim)(nil),         // 2: freshet.wire.Claim
+	(*Claims)(nil),        // 3: freshet.wire.Claims
+	(*SignedCatalog)(nil), // 4: freshet.wire.SignedCatalog
+	(*Forwarding)(nil),    // 5: freshet.wire.Forwarding
+	(*Sublease)(nil),      // 6: freshet.wire.Sublease
+	(*Health)(nil),        // 7: freshet.wire.Health
+	(*Complaint)(nil),     // 8: freshet.wire.Complaint
+	(*Backing)(nil),       // 9: freshet.wire.Backing
+	(*Offer)(nil),         // 10: freshet.wire.Offer
+	(*Message)(nil),       // 11: freshet.wire.Message
+	(*Position)(nil),      // 12: freshet.wire.Position
+	(*Subscribe)(nil),     // 13: freshet.wire.Subscribe
+	(*Fill)(nil),          // 14: freshet.wire.Fill
+	(*Unsubscribe)(nil),   // 15: freshet.wire.Unsubscribe
+	(*Hurry)(nil),         // 16: freshet.wire.Hurry
+	(*Start)(nil),         // 17: freshet.wire.Start
+	(*TableSize)(nil),     // 18: freshet.wire.TableSize
+	(*Check)(nil),         // 19: freshet.wire.Check
+	(*Checked)(nil),       // 20: freshet.wire.Checked
+	(*Drop)(nil),          // 21: freshet.wire.Drop
+	(*End)(nil),           // 22: freshet.wire.End
+	(*Digests)(nil),       // 23: freshet.wire.Digests
+	(*Scope)(nil),         // 24: freshet.wire.Scope
+	(*Differences)(nil),   // 25: freshet.wire.Differences
+	(*Mend)(nil),          // 26: freshet.wire.Mend
+	(*Rows)(nil),          // 27: freshet.wire.Rows
+	(*Forwarded)(nil),     // 28: freshet.wire.Forwarded
+	(*Receipt)(nil),       // 29: freshet.wire.Receipt
+	(*Piece)(nil),         // 30: freshet.wire.Piece
+	(*Gone)(nil),          // 31: freshet.wire.Gone
+	(*Progress)(nil),      // 32: freshet.wire.Progress
+	(*Audited)(nil),       // 33: freshet.wire.Audited
+	(*Reads)(nil),         // 34: freshet.wire.Reads
+	(*Question)(nil),      // 35: freshet.wire.Question
+	(*Answer)(nil),        // 36: freshet.wire.Answer
+	(*Wait)(nil),          // 37: freshet.wire.Wait
+	(*Note)(nil),          // 38: freshet.wire.Note
+	(*Delivery)(nil),      // 39: freshet.wire.Delivery
+	(*Backlog)(nil),       // 40: freshet.wire.Backlog
+	nil,                   // 41: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 42: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
-	7,  // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
-	8,  // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
-	6,  // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
-	1,  // 3: freshet.wire.Frame.returned_catalog:type_name -> freshet.wire.SignedCatalog
-	4,  // 4: freshet.wire.Frame.health:type_name -> freshet.wire.Health
-	2,  // 5: freshet.wire.Frame.forwarding:type_name -> freshet.wire.Forwarding
-	3,  // 6: freshet.wire.Frame.sublease:type_name -> freshet.wire.Sublease
-	38, // 7: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	39, // 8: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
-	5,  // 9: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
-	9,  // 10: freshet.wire.Message.position:type_name -> freshet.wire.Position
-	10, // 11: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	22, // 12: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	31, // 13: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	12, // 14: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	13, // 15: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	16, // 16: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	26, // 17: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	14, // 18: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	20, // 19: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	24, // 20: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	27, // 21: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	28, // 22: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	29, // 23: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	30, // 24: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	19, // 25: freshet.wire.Message.end:type_name -> freshet.wire.End
-	17, // 26: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	25, // 27: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	32, // 28: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	33, // 29: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	11, // 30: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	18, // 31: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	15, // 32: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	21, // 33: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	23, // 34: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	24, // 35: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	23, // 36: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	34, // 37: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	36, // 38: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	10, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
+	11, // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
+	9,  // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
+	4,  // 3: freshet.wire.Frame.returned_catalog:type_name -> freshet.wire.SignedCatalog
+	7,  // 4: freshet.wire.Frame.health:type_name -> freshet.wire.Health
+	5,  // 5: freshet.wire.Frame.forwarding:type_name -> freshet.wire.Forwarding
+	6,  // 6: freshet.wire.Frame.sublease:type_name -> freshet.wire.Sublease
+	3,  // 7: freshet.wire.Frame.claims:type_name -> freshet.wire.Claims
+	0,  // 8: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
+	2,  // 9: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
+	41, // 10: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	42, // 11: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	8,  // 12: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
+	12, // 13: freshet.wire.Message.position:type_name -> freshet.wire.Position
+	13, // 14: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
+	25, // 15: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	34, // 16: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	15, // 17: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	16, // 18: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	19, // 19: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	29, // 20: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	17, // 21: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	23, // 22: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	27, // 23: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	30, // 24: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	31, // 25: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	32, // 26: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	33, // 27: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	22, // 28: freshet.wire.Message.end:type_name -> freshet.wire.End
+	20, // 29: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	28, // 30: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	35, // 31: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	36, // 32: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	14, // 33: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	2,  // 34: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	21, // 35: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	18, // 36: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	24, // 37: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	26, // 38: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	27, // 39: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	26, // 40: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	2,  // 41: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	37, // 42: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	39, // 43: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3464,7 +3701,7 @@ func file_wire_proto_init() {
 	if File_wire_proto != nil {
 		return
 	}
-	file_wire_proto_msgTypes[8].OneofWrappers = []any{
+	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*Message_Subscribe)(nil),
 		(*Message_Differences)(nil),
 		(*Message_Reads)(nil),
@@ -3490,13 +3727,14 @@ func file_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   40,
+			NumEnums:      1,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_proto_goTypes,
 		DependencyIndexes: file_wire_proto_depIdxs,
+		EnumInfos:         file_wire_proto_enumTypes,
 		MessageInfos:      file_wire_proto_msgTypes,
 	}.Build()
 	File_wire_proto = out.File

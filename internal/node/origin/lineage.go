@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -8,8 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -17,6 +22,82 @@ import (
 // admit keeps out a relay that holds publishes which this origin has lost.
 func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
 	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
+}
+
+// listsRelay goes by the file as well as the catalog, which a restore may have taken back.
+func (o *origin) listsRelay(name, site string) bool {
+	_, region, err := o.watcher.Current().WithAllRelays(o.replica.Catalog()).Relay(name)
+	return err == nil && region.Name == site
+}
+
+// hearRelaysWithin is how long a node that has started on an old folder gives the relays to say that they are ahead of it.
+// They try to connect at least once a second.
+const hearRelaysWithin = 3 * time.Second
+
+// checkNotBehind refuses a change to a group's rows that would be lost if the operator went back to newer folders.
+func (o *origin) checkNotBehind(number int) error {
+	now := clock.Now()
+	if until := time.Duration(o.hearingUntil.Load()); now < until {
+		return status.Errorf(codes.Unavailable, "%s has just started, and is waiting to hear how far the regions have got: try again", o.self.Name)
+	}
+	if err := o.ledgers[number].Refusals().Halted(now); err != nil {
+		return status.Errorf(codes.Unavailable, "group %d: %v", number, err)
+	}
+	return nil
+}
+
+// hearRelays ends the wait that follows a start as soon as every relay has made its claims, and the groups have looked at them.
+func (o *origin) hearRelays(ctx context.Context) {
+	relays := 0
+	for _, region := range o.watcher.Current().Regions {
+		relays += len(region.Relays)
+	}
+	for now := range clock.Ticks(ctx, group.TickEvery) {
+		if now >= time.Duration(o.hearingUntil.Load()) {
+			return
+		}
+		if o.replica.Testifiers() >= relays {
+			o.hearingUntil.Store(min(o.hearingUntil.Load(), int64(now+2*group.TickEvery)))
+			return
+		}
+	}
+}
+
+// unsafeRegions returns why an override that keeps this node's log of a group must not go ahead yet, or nil.
+// It has the relays that are ahead of that log set their rows aside.
+//
+// If the group has a leader, status has named those relays, and the override only has to wait: the code is Unavailable.
+// If not, the operator cannot have known, and may prefer to wait for the absent members: the code is FailedPrecondition.
+func (o *origin) unsafeRegions(number int) error {
+	var relays []string
+	for _, held := range o.ledgers[number].Refusals().Unsafe(o.replica.Testimonies(number)) {
+		o.replica.AskToSetAside(number, held)
+		relays = append(relays, held.Relay)
+	}
+	if len(relays) == 0 {
+		return nil
+	}
+	code := codes.FailedPrecondition
+	if _, leads := (*o.terms.Load())[uint32(number)]; leads {
+		code = codes.Unavailable
+	}
+	return status.Errorf(code, "group %d: publishes that %s lacks are held by %s. They are being set aside there, "+
+		"so that `freshet salvage` and `freshet import` can bring them back: run the override again when that is done",
+		number, o.self.Name, strings.Join(slices.Compact(slices.Sorted(slices.Values(relays))), ", "))
+}
+
+// awaitSafeRegions is unsafeRegions for several groups. It waits a little for those that have a leader.
+func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int) (refusal error) {
+	const patience = 4 * time.Second
+	for end := clock.Now() + patience; ; {
+		refusal = nil
+		for _, number := range numbers {
+			refusal = cmp.Or(o.unsafeRegions(number), refusal)
+		}
+		if status.Code(refusal) != codes.Unavailable || clock.Now() > end || !clock.Sleep(ctx, 100*time.Millisecond) {
+			return refusal
+		}
+	}
 }
 
 func termEntry() []byte { return ledger.TermEntry(randomTermID()) }
@@ -31,6 +112,15 @@ func randomTermID() uint64 { return rand.Uint64() | 1 }
 // AcceptLoss is part of the MembershipService.
 func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRequest) (*freshetv1.AcceptLossResponse, error) {
 	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
+		return nil, err
+	}
+	var behind []int
+	for number := range *o.terms.Load() {
+		if len(o.ledgers[number].Refusals().Ahead(clock.Now())) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
+			behind = append(behind, int(number))
+		}
+	}
+	if err := o.awaitSafeRegions(ctx, behind); err != nil {
 		return nil, err
 	}
 	response := &freshetv1.AcceptLossResponse{Outcomes: map[uint32]string{}}

@@ -68,6 +68,15 @@ func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideReques
 	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
 		return nil, err
 	}
+	var held []int
+	for _, s := range o.groups.status() {
+		if s.Applied > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, uint32(s.Group))) {
+			held = append(held, s.Group)
+		}
+	}
+	if err := o.awaitSafeRegions(ctx, held); err != nil {
+		return nil, err
+	}
 	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range uint32(o.shape.Groups) {

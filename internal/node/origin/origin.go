@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -88,6 +89,8 @@ type origin struct {
 	steering *steering
 	metrics  *metrics
 	checkup  *checkup
+	// hearingUntil is when a node that has started on a folder with data may take publishes; see hearRelays.
+	hearingUntil atomic.Int64
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 }
@@ -134,6 +137,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	if id != clusterid.None {
+		o.hearingUntil.Store(int64(clock.Now() + hearRelaysWithin))
+	}
 	options.Log.Info("started", "address", listener.Address())
 	if options.opened != nil {
 		options.opened(o)
@@ -151,7 +157,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
 	o.replica = exporter.New(exporter.Options{
-		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions(),
+		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
@@ -224,6 +230,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.enrolment.run(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
+	tasks.Go(func() error { o.hearRelays(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.mergeAsides(life); return nil })

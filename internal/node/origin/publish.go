@@ -105,6 +105,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	if err != nil {
 		return invalid(err)
 	}
+	if err := o.checkNotBehind(int(request.Group)); err != nil {
+		return err
+	}
 	if request.Rows == nil && request.Stamp.GetEpoch() != 0 {
 		if err := o.checkEpoch(ctx, request.Stamp.Epoch); err != nil {
 			return err

@@ -78,6 +78,9 @@ func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*fre
 	if !table.Retired {
 		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
 	}
+	if err := o.checkNotBehind(int(request.Group)); err != nil {
+		return nil, err
+	}
 	entry, err := ledger.DropEntry(time.Now(), table.ID())
 	if err != nil {
 		return nil, asStatus(err)

@@ -57,6 +57,8 @@ type Node struct {
 	log     *slog.Logger
 	loaded  atomic.Bool
 	holds   atomic.Pointer[[]partition.ID]
+	// lostRowsTrouble is from the last saveLostRows.
+	lostRowsTrouble atomic.Pointer[error]
 }
 
 // Open claims the data folder. The node holds no rows until Run.
@@ -102,7 +104,9 @@ func (n *Node) Close() error {
 func (n *Node) Monitor(trouble func() error) status.Node {
 	node := status.Node{
 		Self: n.options.Replica.Options().Self, Replica: n.Replica.Node, Exchange: n.Exchange,
-		Trouble: func() error { return errors.Join(n.Cache.Trouble(), trouble(), n.options.Port.Trouble()) },
+		Trouble: func() error {
+			return errors.Join(n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
+		},
 	}
 	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Options().Target, n.options.Replica.Options().Bound, n.options.Port.Ready)...)
 	return node

@@ -48,26 +48,31 @@ func (n *Node) load(ctx context.Context) {
 		if n.options.Saving == SaveAlways {
 			n.Cache.ResumeLogs()
 		}
+		n.Replica.Recall(clock.Now(), n.Cache.LoadKnown())
+		n.Replica.KeepLostRows()
 		n.loaded.Store(true)
 		n.log.Info("loaded the disk", "partitions", len(n.held()), "took", clock.Now()-start)
 	}
 }
 
 func (n *Node) keepSaved(ctx context.Context) {
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	writers.Go(func() { n.keepKnownSaved(ctx) })
 	if n.options.Saving == SaveAtStop {
 		for now := range clock.Ticks(ctx, pollEvery) {
+			n.saveLostRows()
 			n.Cache.Expire(now)
 		}
 		return
 	}
-	var logs sync.WaitGroup
-	defer logs.Wait()
-	logs.Go(func() {
+	writers.Go(func() {
 		for now := range clock.Ticks(ctx, writeLogsEvery) {
 			n.Cache.WriteLogs(now)
 		}
 	})
 	for ctx.Err() == nil {
+		n.saveLostRows()
 		n.adjustCopies(n.beginSaving)
 		if !n.Cache.SaveNext(clock.Now()) {
 			clock.Sleep(ctx, pollEvery)
@@ -86,6 +91,7 @@ func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
 	saved := make(chan struct{})
 	go func() {
 		<-saverEnded
+		_ = n.Cache.SaveKnown(n.Replica.Known()) // SaveAll reports a disk that fails
 		n.Cache.SaveAll()
 		close(saved)
 	}()

@@ -121,8 +121,8 @@ func (m *merger) warnOfRelaysAhead() {
 			numbers = append(numbers, fmt.Sprint(number))
 		}
 		m.warn(originBehind, relay, "holds publishes that the origin has lost, in groups %s, and is not fed. "+
-			"If the origin is on old folders, restart it on the newest. If those are gone, `freshet salvage` can save the region's rows, "+
-			"and `freshet override --accept-data-loss` replaces them by the origin's", strings.Join(numbers, ", "))
+			"Once two relays say so, nothing is published. If the origin is on old folders, restart it on the newest. If those are gone, "+
+			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", strings.Join(numbers, ", "))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -39,6 +40,7 @@ type summary struct {
 	Writers  []writer
 	Catalog  *catalog.Catalog
 	History  history.History
+	Lineage  lineage.Saved
 	NextTerm uint64             `json:",omitempty"`
 	Grids    []precision.Record `json:",omitempty"`
 	// ForgottenEpoch is writers.forgottenEpoch.
@@ -52,6 +54,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes = new(l.changes)
+	frozen.Lineage = l.refusals.Save()
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
 
@@ -108,6 +111,8 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		}
 	}
 	l.setHistory(saved.History, saved.NextTerm)
+	l.refusals.Load(history.Position{History: saved.History, Highest: saved.Version}, saved.Lineage)
+	l.reviewClaims(now)
 	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
 		return errors.Join(fmt.Errorf("group %d does not end after its last partition", l.group), err)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -50,6 +51,9 @@ type Ledger struct {
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
 	refusals lineage.Refusals
+	// doubts is what the copies were last told of the witnesses, and witnessesAt the end of a pause in proposing those.
+	doubts      []replica.Doubt
+	witnessesAt time.Duration
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
 	noteAt   time.Duration
@@ -115,7 +119,8 @@ func (l *Ledger) Drop() {
 	l.catalog.Store(nil)
 	l.logged.Store(nil)
 	l.history, l.nextTerm = history.History{}, 0
-	l.refusals.Forget()
+	l.refusals.Load(history.Position{}, lineage.Saved{})
+	l.doubts = nil
 	l.grids.Store(nil)
 	l.sampler.SetCurrent(l.group, false)
 	l.incarnation++
@@ -150,7 +155,10 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 	case kindTerm:
 		return 0, l.nameTerm(body)
 	case kindOverride:
+		defer l.reviewClaims(now)
 		return l.override(body)
+	case kindWitness:
+		return 0, l.applyWitness(now, body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -258,6 +266,7 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 	}
 	l.exact = true
 	l.refusals.Confirm(l.version, asOf)
+	l.reviewClaims(asOf)
 	l.sampler.SetCurrent(l.group, true)
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)
@@ -281,6 +290,8 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 		condition.Warm = condition.Warm && held.Warm(now)
 		condition.Damaged = condition.Damaged || held.Damaged() || l.versionDamaged()
 	}
+	l.reviewClaims(now)
+	condition.Notes = l.takeWitnesses(now)
 	if notes := l.takeNotes(now); notes != nil {
 		condition.Notes = append(condition.Notes, notes)
 	}

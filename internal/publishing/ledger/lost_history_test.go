@@ -137,9 +137,6 @@ func (s *leaderAndRelay) lookUp(id uint64) (answer row.Row, answered bool) {
 // The origin goes back to an earlier state while a region is away, and goes on. When the region returns it must be
 // refused, or brought to the origin's rows under higher versions.
 func TestALossIsSeenHoweverManyTermsHavePassed(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, elections := range map[string]int{
 		"control: one term": 1, "control: 255 terms": 255, "257 terms": 257, "no new term, as when running machines are rolled back": 0,
 	} {

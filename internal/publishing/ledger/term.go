@@ -19,6 +19,7 @@ func (l *Ledger) nameTerm(body []byte) error {
 		return errMalformed
 	}
 	l.setHistory(l.history, binary.LittleEndian.Uint64(body))
+	l.refusals.EndTerm()
 	return nil
 }
 
@@ -29,6 +30,7 @@ func (l *Ledger) issue(version row.Version) {
 		l.setHistory(l.history.Begin(history.Term{ID: l.nextTerm, After: l.version}), 0)
 	}
 	l.setVersion(version)
+	l.refusals.Issue(l.history, version)
 }
 
 func (l *Ledger) setHistory(h history.History, nextTerm uint64) {

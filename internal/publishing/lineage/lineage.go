@@ -7,6 +7,8 @@
 // Once the group has issued a version, package history shows that the region has followed another
 // log. Until then the region is merely ahead, which is also how it looks to a leader that has been
 // deposed. This package tells those two apart, and remembers whom the leader has refused, for the operator.
+//
+// What the group does about a loss is in witness.go.
 package lineage
 
 import (
@@ -28,11 +30,14 @@ const (
 	maxRefusals = 4096
 )
 
-// Refusals is the subscribers that one member of a group has refused. It is not replicated.
+// Refusals is the subscribers that one member of a group has refused, and the relays that it knows to be ahead.
+// Only the part that Save returns is replicated.
 // The zero value is empty. It is safe for concurrent use.
 type Refusals struct {
 	mu       sync.Mutex
 	refusals map[subscriber]*refusal
+	past     past
+	witnessing
 }
 
 // subscriber is one relay's copy of a partition.
@@ -52,7 +57,7 @@ type refusal struct {
 func (l *Refusals) Forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.refusals = nil
+	l.refusals, l.witnessing = nil, witnessing{}
 }
 
 // Admit reports whether a subscriber may be fed.
@@ -64,7 +69,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 	if earlier != nil && earlier.version != theirs {
 		earlier = nil
 	}
-	proved := earlier != nil && earlier.proved || s.Diverged
+	proved := earlier != nil && earlier.proved || s.Diverged || s.Known.Version <= own && !l.past.covers(s.Known)
 
 	switch {
 	case !proved && theirs <= own:
@@ -86,6 +91,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 func (l *Refusals) Confirm(version row.Version, asOf time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.confirmed = asOf
 	maps.DeleteFunc(l.refusals, func(_ subscriber, r *refusal) bool { return asOf-r.last > rememberFor })
 	for _, r := range l.refusals {
 		if r.first < asOf && r.version > version {
@@ -94,11 +100,14 @@ func (l *Refusals) Confirm(version row.Version, asOf time.Duration) {
 	}
 }
 
-// Ahead names the relays that are being refused because they hold what the log has lost.
+// Ahead names those that hold what the log has lost, or once did: the witnesses, the relays that are being refused, and their hosts.
 func (l *Refusals) Ahead(now time.Duration) []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	relays := map[string]bool{}
+	for _, name := range l.claimedAhead() {
+		relays[name] = true
+	}
 	for who, r := range l.refusals {
 		if r.proved && now-r.last < reportFor {
 			relays[who.relay] = true
@@ -107,10 +116,11 @@ func (l *Refusals) Ahead(now time.Duration) []string {
 	return slices.Sorted(maps.Keys(relays))
 }
 
-// LostEra returns the highest era that a refused relay has reached by a lost log, or zero.
+// LostEra returns the highest era that a region has reached by a lost log, or zero.
 func (l *Refusals) LostEra() (era uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	era = l.claimedEra()
 	for _, r := range l.refusals {
 		if r.proved {
 			era = max(era, r.version.Era())

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -49,6 +50,9 @@ type Cache struct {
 	// signed says that the folder has its owner's name and id. No rows are written before that.
 	signed bool
 
+	// known is what the file of that name holds. Only LoadKnown and SaveKnown use it.
+	known map[partition.ID]history.Claim
+
 	mu     sync.Mutex // guards the fields below, and each file's failure
 	files  []*file    // by partition; nil where none is held
 	totals Totals
@@ -67,7 +71,9 @@ type file struct {
 	withoutID bool
 	// expired says that Expire has removed the file.
 	expired bool
-	log     logging
+	// kept says that Keep was called since the last Expire, which then leaves the file alone.
+	kept bool
+	log  logging
 	// resume opens the log from where the load ended. It is nil if the copy is not just what the disk holds.
 	resume func() (*logWriter, error)
 }
@@ -236,11 +242,12 @@ func (c *Cache) Expire(now time.Duration) {
 	for _, f := range c.held() {
 		f.copy.Saved(math.MaxUint64)
 		changed, held := f.copy.Unsaved()
-		if !f.expired && !f.withoutID && f.outdated(now, c.target, changed, held) {
+		if !f.expired && !f.withoutID && !f.kept && f.outdated(now, c.target, changed, held) {
 			c.removeLogs(f)
 			err := c.folder.Remove(f.name)
 			f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
 		}
+		f.kept = false
 	}
 }
 

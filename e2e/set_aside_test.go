@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// setAsideFolders lists the folders in which relays or hosts keep the rows that an override has replaced.
+func (c cluster) setAsideFolders(nodes ...*local.Process) (all []string) {
+	for _, node := range nodes {
+		folders, err := filepath.Glob(filepath.Join(node.Data, "set-aside-*"))
+		c.must(err)
+		all = append(all, folders...)
+	}
+	return all
+}
+
+// awaitWellWithoutSetAsideRows deletes those folders, as an operator does who wants nothing more from them.
+// It waits for the override to reach every node first.
+func (c cluster) awaitWellWithoutSetAsideRows() {
+	c.t.Helper()
+	c.await(func() error {
+		for _, warning := range c.status().Warnings {
+			if !strings.Contains(warning.Text, "set-aside-") || strings.Contains(warning.Text, "holds publishes") {
+				return fmt.Errorf("%s: %s", warning.Subject, warning.Text)
+			}
+		}
+		return nil
+	})
+	c.await(func() error {
+		for _, folder := range c.setAsideFolders(c.Processes()...) {
+			_ = os.RemoveAll(folder) // a node may still be writing in it
+		}
+		if warnings := c.status().Warnings; len(warnings) > 0 {
+			return fmt.Errorf("%v", warnings)
+		}
+		return nil
+	})
+	c.awaitStatus("All is well")
+}
+
+// overrideOnceRegionsAreSafe repeats the command for as long as it says that a region is setting its rows aside.
+func (c cluster) overrideOnceRegionsAreSafe() {
+	c.t.Helper()
+	c.await(func() error {
+		output, err := c.command("override", "--accept-data-loss")
+		if err != nil && !strings.Contains(output, "being set aside") {
+			c.t.Fatal(err)
+		}
+		return err
+	})
+}
+
+// salvageSetAside returns a snapshot of what some nodes have set aside.
+func (c cluster) salvageSetAside(nodes ...*local.Process) string {
+	c.t.Helper()
+	snapshot := c.t.TempDir()
+	if output, err := c.salvageLossCommand(snapshot, c.setAsideFolders(nodes...), "--partial").CombinedOutput(); err != nil {
+		c.t.Fatalf("%v: %s", err, output)
+	}
+	return snapshot
+}
+
+// expectNoAcknowledgement fails if a publisher gets any row acknowledged within a few seconds.
+func (c cluster) expectNoAcknowledgement(publisher *client.Publisher) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, 6*time.Second)
+	defer cancel()
+	if versions, _ := publisher.Publish(ctx, client.Batch{Table: "users", Deletes: hundredUsers(5000)}); slices.Max(append(versions, 0)) != 0 {
+		c.t.Fatal("a row was acknowledged")
+	}
+}
+
+// In the end no running node has the lost rows, or has ever had them. Only the origin's log and the host's folder remember.
+func TestNobodyGoesBackwardOnceTheCopiesThatWereAheadAreGone(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	witness := forwardWitness{c, ids, map[*local.Process][]uint64{}}
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	for _, node := range c.Serving("europe") {
+		witness.look(node)
+	}
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.expectNoAcknowledgement(trainer.publisher)
+
+	for _, node := range c.Processes() {
+		node.Kill()
+	}
+	c.startAll(c.Origins...)
+	c.restartOn(nil, c.Serving("europe")...)
+	c.awaitWhole()
+	c.expectNoAcknowledgement(trainer.publisher)
+	for _, node := range c.Serving("europe") {
+		if _, err := c.lookUpOnce(node, "users", ids); err == nil {
+			t.Errorf("%s answers from the backup", node.Name)
+		}
+	}
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.mustCommand("override", "--accept-data-loss")
+	for _, node := range c.Serving("europe") {
+		witness.awaitOrigins(node)
+	}
+}
+
+// The host crashes before the origin is restored, so it never learns of the loss while it has the rows.
+func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
+	witness := forwardWitness{c, ids, map[*local.Process][]uint64{}}
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	witness.look(host)
+	c.expectNothingToMend() // by its end, the host has had marks above those rows
+	time.Sleep(3 * time.Second)
+	host.Kill()
+
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.awaitUsers(c.Relays["europe"][0], ids)
+	c.must(host.Start())
+	c.awaitStatus(`europe-host-1: refuses lookups, because this node has seen publishes that the origin has lost`)
+	if rows, err := c.lookUpOnce(host, "users", ids); err == nil {
+		t.Fatalf("the host answers at version %d, after %d", rows.Versions[0], witness.served[host][0])
+	}
+	// A host's word stops no publish.
+	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(1000), nil)
+	c.awaitStatus(`a host of europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.mustCommand("override", "--accept-data-loss")
+	witness.awaitOrigins(host)
+}

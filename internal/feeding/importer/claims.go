@@ -1,0 +1,112 @@
+package importer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// A relay tells every origin node how far its copies have got, whether or not that node leads or feeds it.
+// So the origin finds out that it is behind before it feeds anybody, and even while a group has no leader;
+// see package lineage. Claims are sent on each new connection, and then only when they may be news.
+
+const (
+	// listClaimsEvery is how often a relay looks at its copies' claims.
+	listClaimsEvery = time.Second
+	// repeatClaimsAfter keeps the origin's idea of them younger than its memory of terms and versions.
+	repeatClaimsAfter = 10 * time.Minute
+)
+
+// claimant is a relay's claims, and which origin nodes have had them.
+type claimant struct {
+	mu sync.Mutex
+	// news is nil until the first tick. It is replaced, never changed.
+	news *wire.Claims
+	// routine says that news was nothing out of the ordinary when it was made, at newsAt.
+	routine  bool
+	newsAt   time.Duration
+	nextList time.Duration
+	// latest is for new connections. sent is the news as of each connection's last claims.
+	latest *wire.Claims
+	sent   map[*replica.Peer]*wire.Claims
+}
+
+// listClaims gives each group, kind and term its highest claim. It takes each copy's lock.
+func (n *Node) listClaims(now time.Duration) {
+	c := &n.claimant
+	if c.latest != nil && now < c.nextList {
+		return
+	}
+	type key struct {
+		group uint32
+		kind  wire.Claim_Kind
+		term  uint64
+	}
+	listed, routine, highest := &wire.Claims{}, true, map[key]*wire.Claim{}
+	for held := range n.Copies {
+		claims, ordinary := held.Claims(now)
+		routine = routine && ordinary
+		for _, claim := range claims {
+			claim.Group = uint32(held.ID.Group(n.options.Shape().Groups))
+			k := key{claim.Group, claim.Kind, claim.Term}
+			if earlier := highest[k]; earlier != nil {
+				earlier.Version = max(earlier.Version, claim.Version)
+			} else {
+				highest[k], listed.Claims = claim, append(listed.Claims, claim)
+			}
+		}
+	}
+	// Hosts choose what they claim, so theirs are the first to go.
+	slices.SortStableFunc(listed.Claims, func(a, b *wire.Claim) int { return int(a.Kind - b.Kind) })
+	listed.Claims = listed.Claims[:min(len(listed.Claims), mux.MaxClaims(n.options.Partitions))]
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.latest, c.nextList = listed, now+listClaimsEvery
+	due := !routine || !c.routine || now-c.newsAt >= repeatClaimsAfter
+	if c.news == nil || due && !proto.Equal(listed, c.news) {
+		c.news, c.newsAt = listed, now
+	}
+	c.routine = routine
+}
+
+func (n *Node) claimHooks() replica.PeerHooks {
+	c := &n.claimant
+	c.sent = map[*replica.Peer]*wire.Claims{}
+	return replica.PeerHooks{
+		Disconnected: func(peer *replica.Peer) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.sent, peer)
+		},
+		WriteHeader: func(peer *replica.Peer, _ mux.Turn, frame *wire.Frame) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if peer.Remote.Role == replica.Origin && frame.Ping != 0 && c.sent[peer] != c.news && !peer.Closed() {
+				frame.Claims, c.sent[peer] = c.latest, c.news
+			}
+		},
+		ReadHeader: func(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
+			if peer.Remote.Role == replica.Origin {
+				for _, lacked := range frame.Claims.GetClaims() {
+					n.setAside(lacked)
+				}
+			}
+		},
+	}
+}
+
+// setAside follows an origin node's word that it lacks what this relay has claimed to hold.
+func (n *Node) setAside(lacked *wire.Claim) {
+	for held := range n.Copies {
+		if held.ID.Group(n.options.Shape().Groups) == int(lacked.Group) {
+			held.AskToSetAside(lacked.Term)
+		}
+	}
+}

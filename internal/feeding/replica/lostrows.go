@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+)
+
+// A copy that has followed a lost log may be the last to hold some publishes, and an override replaces its rows.
+// So it takes nothing from a sender that has passed such an override until its driver has set the rows aside on disk.
+// That rests on no word from the operator or the origin, and so holds for a region that was cut off at the time.
+
+// retryAfterSettingAside is how often a copy that is waiting for its disk asks a sender again.
+const retryAfterSettingAside = 500 * time.Millisecond
+
+// lostRows is what a copy knows of its own rows that the origin lacks.
+type lostRows struct {
+	// found says that the origin has been seen to lack some.
+	found bool
+	// asideWanted says that they should be set aside. aside names the state that was last set aside.
+	asideWanted bool
+	aside       string
+}
+
+// heldClaim is the highest version that may be among the copy's rows.
+func (c *Copy) heldClaim() history.Claim {
+	rows := c.Partition.Rows
+	return rows.History.ClaimOf(rows.Ceiling())
+}
+
+// stateName tells the copy's present rows from those that it has held at other times, in this life or another.
+func (c *Copy) stateName() string {
+	held := c.heldClaim()
+	return fmt.Sprintf("%016x-%d-%d", held.Term, held.Version, c.Partition.Rows.Frontier)
+}
+
+func (c *Copy) isSetAside() bool { return c.lostRows.aside != "" && c.lostRows.aside == c.stateName() }
+
+// noteLostRows follows proof that the copy holds what the origin has lost.
+func (c *Copy) noteLostRows(now time.Duration) {
+	c.lostRows.found = true
+	c.Node.incidents.noteLostLog(now)
+}
+
+// HoldsLostRows reports whether the copy may be the last to hold some publishes, and so should be kept on disk. It takes the lock.
+func (c *Copy) HoldsLostRows() bool {
+	c.RLock()
+	defer c.RUnlock()
+	return c.lostRows.found
+}
+
+// awaitsSettingAside reports whether a sender would replace rows that its log has lost, and that are not yet safe.
+func (c *Copy) awaitsSettingAside(sender, own history.Position) bool {
+	if own.Highest >= sender.Restamped || !c.Node.setsAside.Load() || c.Partition.Rows.Ceiling() == 0 {
+		return false
+	}
+	descends := own.Term() != history.Term{} && sender.TermOf(own.Highest) == own.Term()
+	if descends || c.isSetAside() {
+		return false
+	}
+	c.lostRows.asideWanted = true
+	return true
+}
+
+// AskToSetAside is the origin's word that it lacks versions of a term. It takes the lock.
+func (c *Copy) AskToSetAside(term uint64) {
+	c.Lock()
+	defer c.Unlock()
+	if held := c.heldClaim(); held.Version != 0 && held.Term == term && !c.isSetAside() {
+		c.lostRows.asideWanted = true
+	}
+}
+
+// KeepLostRows promises that the node's driver will call SetAsideIfWanted on each copy from time to time.
+func (n *Node) KeepLostRows() { n.setsAside.Store(true) }
+
+// SetAsideIfWanted calls save, with no lock held, if the copy's rows should be set aside.
+// save must write them durably where nothing replaces them, unless it has a state of that name there already.
+func (c *Copy) SetAsideIfWanted(save func(state string) error) error {
+	c.RLock()
+	wanted, state := c.lostRows.asideWanted && !c.closed, c.stateName()
+	c.RUnlock()
+	if !wanted {
+		return nil
+	}
+	if err := save(state); err != nil {
+		return err
+	}
+	c.Lock()
+	defer c.Unlock()
+	c.lostRows.asideWanted, c.lostRows.aside = false, state
+	return nil
+}

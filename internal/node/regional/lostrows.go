@@ -1,0 +1,59 @@
+package regional
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// saveKnownEvery is how far a folder's memory of marks may be behind the copies'; see replica/doubts.go.
+const saveKnownEvery = time.Second
+
+// keepKnownSaved does not wait for checkpoints, which can take minutes.
+func (n *Node) keepKnownSaved(ctx context.Context) {
+	var failing bool
+	for range clock.Ticks(ctx, saveKnownEvery) {
+		err := n.Cache.SaveKnown(n.Replica.Known())
+		if err != nil && !failing {
+			n.log.Warn("cannot note in the data folder how far the node has got", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// saveLostRows writes the rows that the origin may have lost; see replica/lostrows.go. It must not run beside another save.
+func (n *Node) saveLostRows() {
+	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(n.options.Folder.String(), name)) }
+	var failure error
+	for held := range n.Replica.Copies {
+		if n.options.Saving == SaveAtStop && held.HoldsLostRows() {
+			n.Cache.Keep(held.ID)
+		}
+		err := held.SetAsideIfWanted(func(state string) error {
+			return n.Cache.SetAside(held.ID, state, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
+		})
+		if err != nil {
+			failure = fmt.Errorf("cannot set aside rows that the origin has lost, and follows no override until it can: "+
+				"free the disk, or restart it on an empty folder if those rows may go (%w)", err)
+		}
+	}
+	var notice error
+	if folders := n.Cache.SetAsideFolders(); len(folders) > 0 {
+		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: `freshet salvage` and `freshet import` bring them back; then delete that",
+			strings.Join(folders, ", "))
+	}
+	n.lostRowsTrouble.Store(new(errors.Join(failure, notice)))
+}
+
+func (n *Node) troubleWithLostRows() error {
+	if trouble := n.lostRowsTrouble.Load(); trouble != nil {
+		return *trouble
+	}
+	return nil
+}

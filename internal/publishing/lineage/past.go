@@ -1,0 +1,97 @@
+package lineage
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// maxRuns is how many runs of versions a group remembers. A busy group begins one each second, so that is 18 hours.
+const maxRuns = 1 << 16
+
+// past is what a group's log has issued.
+//
+// Terms tell two logs apart only if the second began with an election. Machines that are rolled back while
+// they run go on in the same term. But a version begins with the second in which it was issued, so
+// the restored log has a gap where the lost one had versions. That is why the runs are kept.
+type past struct {
+	position history.Position
+	// termEnded says that a later term than the position's has begun, and has issued no version yet.
+	termEnded bool
+	// runs is the newest versions, in rising order.
+	runs []run
+}
+
+// run is some consecutive versions, all of which were issued.
+type run struct{ first, last row.Version }
+
+func (p *past) issue(terms history.History, version row.Version) {
+	p.position, p.termEnded = history.Position{History: terms, Highest: version}, false
+	if n := len(p.runs); n > 0 && p.runs[n-1].last+1 == version {
+		p.runs[n-1].last = version
+		return
+	}
+	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], run{version, version})
+}
+
+// covers is history.Position.Covers for a mark. A mark's version was issued, so it cannot lie in a gap.
+func (p *past) covers(mark history.Claim) bool {
+	if !p.position.Covers(mark) {
+		return false
+	}
+	if mark.Version < p.position.Restamped || len(p.runs) == 0 || mark.Version < p.runs[0].first {
+		return true
+	}
+	at := sort.Search(len(p.runs), func(i int) bool { return p.runs[i].last >= mark.Version })
+	return at < len(p.runs) && p.runs[at].first <= mark.Version
+}
+
+// Saved is the part of Refusals that a group's image keeps.
+type Saved struct {
+	Witnesses []Witness `json:",omitempty"`
+	// Runs has the first and the last version of each run, each less the number before it.
+	Runs []uint64 `json:",omitempty"`
+}
+
+// Issue follows each version that the log issues. It must come before any copy takes that version.
+func (l *Refusals) Issue(terms history.History, version row.Version) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.past.issue(terms, version)
+}
+
+// EndTerm follows the entry with which a new leader names its term.
+func (l *Refusals) EndTerm() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.past.termEnded = true
+}
+
+// Save returns what Load needs.
+func (l *Refusals) Save() Saved {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	saved := Saved{Witnesses: slices.Clone(l.recorded), Runs: make([]uint64, 0, 2*len(l.past.runs))}
+	var previous row.Version
+	for _, r := range l.past.runs {
+		saved.Runs = append(saved.Runs, uint64(r.first-previous), uint64(r.last-r.first))
+		previous = r.last
+	}
+	return saved
+}
+
+// Load begins again, with a log that is at some position.
+func (l *Refusals) Load(position history.Position, saved Saved) {
+	l.Forget()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.past, l.recorded = past{position: position}, saved.Witnesses
+	var previous row.Version
+	for rest := saved.Runs; len(rest) >= 2; rest = rest[2:] {
+		first := previous + row.Version(rest[0])
+		previous = first + row.Version(rest[1])
+		l.past.runs = append(l.past.runs, run{first, previous})
+	}
+}

@@ -1,0 +1,167 @@
+package lineage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+)
+
+// A relay that has had a mark which the log lacks is a witness to a loss. The group records it in its
+// log, so that neither a restart of the origin nor the end of that relay's folder makes it forget. Only an override does.
+//
+// With one witness, the group vouches for no copy of that relay's region. With two it acknowledges no
+// publish, since the operator may yet go back to the newer folders, and vouches for no copy at all.
+// A host is never a witness.
+//
+// Marks follow rows by about a second, so a relay may be ahead by its rows alone. If their term is unknown
+// here, it is a witness too. If not, one flipped bit could explain that, and nothing is recorded. But
+// while two relays hold such rows of a term that has ended, publishes are refused all the same.
+
+const (
+	// maxWitnesses bounds the record.
+	maxWitnesses = 256
+	// secondWitnessWithin is how long publishes wait after a first witness. Relays reconnect within a second or two of each other.
+	secondWitnessWithin = 5 * time.Second
+)
+
+// ErrBehind says why a group takes no publish.
+var ErrBehind = errors.New("the origin is behind its regions")
+
+// Witness is a relay that is ahead of the log. The exported fields are saved as JSON.
+type Witness struct {
+	Relay, Region string
+	Claim         history.Claim
+}
+
+// witnessing is the part of Refusals that rests on relays' claims.
+type witnessing struct {
+	// recorded is the witnesses in the log, and found those that this member has proved and the log lacks.
+	recorded, found []Witness
+	// uncovered is the claims of connected relays that the log lacked at the last review. That proves
+	// nothing if they were heard after confirmed: this member may be deposed, or still applying its log.
+	uncovered []exporter.Testimony
+	confirmed time.Duration
+	// waitUntil is when publishes stop waiting for a second witness.
+	waitUntil time.Duration
+}
+
+func (l *Refusals) lacks(t exporter.Testimony) bool {
+	if t.Kind == wire.Claim_KIND_KNOWN || t.Kind == wire.Claim_KIND_HOSTS {
+		return !l.past.covers(t.Claim)
+	}
+	return !l.past.position.Covers(t.Claim)
+}
+
+// showsLoss reports whether a claim that the log lacks can be neither a host's lie nor a flipped bit.
+func (l *Refusals) showsLoss(t exporter.Testimony) bool {
+	terms := l.past.position.Terms
+	unknownTerm := t.Term != 0 && !slices.ContainsFunc(terms, func(term history.Term) bool { return term.ID == t.Term })
+	return t.Kind == wire.Claim_KIND_KNOWN || t.Kind != wire.Claim_KIND_HOSTS && unknownTerm
+}
+
+// suggestsLoss is showsLoss, but also for the rows of any term that issues no more versions.
+func (l *Refusals) suggestsLoss(t exporter.Testimony) bool {
+	ended := l.past.termEnded || t.Term != l.past.position.Term().ID
+	return t.Kind == wire.Claim_KIND_KNOWN || t.Kind != wire.Claim_KIND_HOSTS && ended
+}
+
+func (l *Refusals) witnesses() []Witness { return slices.Concat(l.recorded, l.found) }
+
+func isRelay(name string) func(Witness) bool { return func(w Witness) bool { return w.Relay == name } }
+
+// Review judges what the connected relays claim. It returns a doubt for each witness, for exporter.Copy.SetWitnesses.
+func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doubts []replica.Doubt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.uncovered = slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return !l.lacks(t) })
+	for _, t := range l.uncovered {
+		known := l.witnesses()
+		if t.Heard >= l.confirmed || slices.ContainsFunc(known, isRelay(t.Relay)) || len(known) >= maxWitnesses || !l.showsLoss(t) {
+			continue
+		}
+		l.found = append(l.found, Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim})
+		l.waitUntil = now + secondWitnessWithin
+	}
+	for _, w := range l.witnesses() {
+		doubts = append(doubts, replica.Doubt{Region: w.Region, Claim: w.Claim})
+	}
+	return doubts
+}
+
+// Unrecorded returns the witnesses that a leader should put in the log.
+func (l *Refusals) Unrecorded() []Witness {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.found)
+}
+
+// Record applies a witness's entry. An override may have overtaken it.
+func (l *Refusals) Record(w Witness) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.found = slices.DeleteFunc(l.found, isRelay(w.Relay))
+	if w.Claim.Version >= l.past.position.Restamped && !slices.ContainsFunc(l.recorded, isRelay(w.Relay)) && len(l.recorded) < maxWitnesses {
+		l.recorded = append(l.recorded, w)
+	}
+}
+
+// Halted returns why the group must acknowledge no publish now, or nil.
+func (l *Refusals) Halted(now time.Duration) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var relays []string
+	for _, w := range l.witnesses() {
+		relays = append(relays, w.Relay)
+	}
+	if len(relays) >= exporter.WitnessesToHalt {
+		return fmt.Errorf("%w: %s hold publishes that it has lost: see `freshet status`", ErrBehind, strings.Join(relays[:exporter.WitnessesToHalt], " and "))
+	}
+	for _, t := range l.uncovered {
+		if l.suggestsLoss(t) && !slices.Contains(relays, t.Relay) {
+			relays = append(relays, t.Relay)
+		}
+	}
+	if len(relays) >= exporter.WitnessesToHalt || now < l.waitUntil {
+		return fmt.Errorf("%w, or this node is behind its group: try again, and if that lasts see `freshet status`", ErrBehind)
+	}
+	return nil
+}
+
+// Unsafe returns the claims of rows that an override would replace now, and that their relays have not set aside.
+// It needs no leader. Without one, it may also count rows that this member's log has and has not applied.
+func (l *Refusals) Unsafe(claimed []exporter.Testimony) []exporter.Testimony {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return t.Kind != wire.Claim_KIND_HELD || !l.lacks(t) })
+}
+
+// claimedAhead names those who are proved by their claims to be ahead.
+func (l *Refusals) claimedAhead() (names []string) {
+	for _, w := range l.witnesses() {
+		names = append(names, w.Relay)
+	}
+	for _, t := range l.uncovered {
+		if t.Kind == wire.Claim_KIND_HOSTS && t.Heard < l.confirmed {
+			names = append(names, "a host of "+t.Relay)
+		}
+	}
+	return names
+}
+
+// claimedEra returns the highest era of any claim that the log lacks.
+func (l *Refusals) claimedEra() (era uint64) {
+	for _, w := range l.witnesses() {
+		era = max(era, w.Claim.Version.Era())
+	}
+	for _, t := range l.uncovered {
+		era = max(era, t.Version.Era())
+	}
+	return era
+}

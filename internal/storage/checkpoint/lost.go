@@ -1,0 +1,115 @@
+package checkpoint
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// This is what a relay's or host's folder keeps in case the origin loses publishes:
+//
+//   - the file "known", with the newest mark of each partition, by which a restarted copy refuses to go backward;
+//   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
+//     own, which `freshet salvage` reads like any other. Only the operator deletes one.
+
+const (
+	knownFile      = "known"
+	setAsidePrefix = "set-aside-"
+)
+
+func (c *Cache) knownLabel() string { return label(c.self, c.ClusterID(), 0) + ": " + knownFile }
+
+// LoadKnown returns what SaveKnown last wrote, or nil.
+func (c *Cache) LoadKnown() (known map[partition.ID]history.Claim) {
+	err := Read(c.folder, knownFile, c.knownLabel(), func(r io.Reader) error {
+		text, err := io.ReadAll(r)
+		return errors.Join(err, json.Unmarshal(text, &known))
+	})
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.log.Warn("cannot read a file; it will be made anew", "file", knownFile, "error", err)
+		}
+		return nil
+	}
+	c.known = known
+	return known
+}
+
+// SaveKnown durably writes the partitions' newest marks, if they have changed. It may run beside a save, but not beside itself.
+func (c *Cache) SaveKnown(known map[partition.ID]history.Claim) error {
+	if maps.Equal(known, c.known) {
+		return nil
+	}
+	label := c.knownLabel() // before signing, so that no file has an id that the folder lacks
+	err := c.sign()
+	if err == nil {
+		err = Write(c.folder, knownFile, label, func(w io.Writer) error { return json.NewEncoder(w).Encode(known) })
+	}
+	if err == nil {
+		c.known = known
+	}
+	return err
+}
+
+// Keep saves a partition of a node that writes no rows as it runs, unless its file is up to date. It is a save.
+func (c *Cache) Keep(p partition.ID) {
+	for _, f := range c.held() {
+		if f.partition != p {
+			continue
+		}
+		if changed, _ := f.copy.Unsaved(); (changed > 0 || f.expired) && c.save(f) {
+			f.expired = false
+		}
+		f.kept = true
+	}
+}
+
+// SetAside writes a partition into the first folder "set-aside-N" that has no file of it,
+// unless one has this state of it already. open returns a folder inside the cache's own. It is a save.
+func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name string) (disk.FS, error)) error {
+	// The note is written last. Its name says that the partition's file is whole, and of which state.
+	notePrefix := fmt.Sprintf("state-%04d-", p)
+	for number := 1; ; number++ {
+		folder, err := open(fmt.Sprint(setAsidePrefix, number))
+		if err != nil {
+			return err
+		}
+		names, err := folder.List()
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains(names, notePrefix+state):
+			return nil
+		case slices.Contains(names, fileName(p)):
+			continue
+		}
+		id := c.ClusterID()
+		if err := errors.Join(disk.Sign(folder, c.self), disk.WriteClusterID(folder, id)); err != nil {
+			return err
+		}
+		err = Write(folder, fileName(p), label(c.self, id, p), func(w io.Writer) error {
+			_, err := copy.Save(w)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		c.log.Warn("set aside rows that the origin lacks; `freshet salvage` can read them", "partition", p, "folder", folder.String())
+		return disk.WriteNote(folder, notePrefix+state, "The name of this file says which state of a partition was set aside here.")
+	}
+}
+
+// SetAsideFolders names the folders in which rows are set aside.
+func (c *Cache) SetAsideFolders() []string {
+	names, _ := c.folder.List() // Trouble reports a disk that fails
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) })
+}

@@ -1,0 +1,21 @@
+# An origin that knew it was behind acknowledged publishes
+
+**How it showed.** The origin was started on a backup, and status said so. A publish was acknowledged. The operator went back to the newer folders, and it was gone.
+
+**Cause.** Finding a relay ahead only stopped that relay's feed, so that one relay could not stop the trainer. Nor did the origin find out before a relay subscribed.
+
+**Fix.** Each relay sends its *claims*, a term's id and a version for each group, to every origin node as it connects, and again whenever it stops getting marks.
+A group logs each relay whose claim it lacks. With two such witnesses it refuses publishes, openings and drops with `UNAVAILABLE` until an override, and trainers wait.
+Three short waits close the windows before that: after a node's start, until every relay has spoken or 3 s have passed; while two relays' claims are not yet accounted for;
+and for 5 s after a first witness, for a second. Only relays that the file or the catalog lists are heard.
+
+**Tests.** `TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses`, `TestNobodyGoesBackwardOnceTheCopiesThatWereAheadAreGone`,
+`TestTwoWitnessesHaltAGroupThroughRestartsUntilAnOverride`, `TestRowsThatAreAheadOfTheirMarksHaltAGroupOnceTheirTermHasEnded`, `TestNoLiarStopsPublishesOrAnotherRegion`.
+
+**Cost.** A new field in frames, a new kind of log entry, and a new part of a group's image. A restarted origin node takes no publish for up to 3 s if a relay is down.
+Two lying relays can stop publishes. So can one flipped version that reaches both relays just before an election, until they are restarted on empty folders.
+
+**What failed.** At first only marks counted as claims, since a row's version may be a flipped bit. But marks follow rows by about a second, and an origin that was
+stopped within that second acknowledged a publish while status named both relays. Rows now count too, unless they are of the leader's own term.
+
+**Left.** With one witness, or with none in reach, publishes go on. That is the price of letting no single relay stop them.
