@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"slices"
-
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -34,7 +32,6 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 // forgetTable forgets all of a table's rows. The other tables keep their places in the queue.
 func (f *Feed) forgetTable(table uint32) {
 	f.spill.removeTable(table, f.spilledBytes(priority.Ref{Table: table}))
-	f.layers = slices.DeleteFunc(f.layers, func(ticket priority.Ticket) bool { return f.backlog.at(ticket).ref.Table == table })
 	f.backlog.orphan(table)
 	f.walks.sweeping.begin(&f.backlog)
 	left := f.partition.step

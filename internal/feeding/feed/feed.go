@@ -33,8 +33,8 @@ type Feed struct {
 	caughtUpTo row.Version
 	// queuesAll says that the queuing walk is for every row, and not only for those that our marks cannot date.
 	queuesAll bool
-	// layers is the dense layers in the backlog, oldest first.
-	layers []priority.Ticket
+	// layers is the dense layers in the backlog.
+	layers layerQueue
 	delta  bool
 	eager  bool
 	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
@@ -149,7 +149,7 @@ func (f *Feed) Close() {
 		p.continueReleasing(&left)
 	}
 	f.backlog, f.spill, f.sender = backlog{}, spill{}, nil
-	f.walks, f.imitated = walks{}, nil
+	f.layers, f.walks, f.imitated = layerQueue{}, walks{}, nil
 	p.feeds = slices.DeleteFunc(p.feeds, func(other *Feed) bool { return other == f })
 }
 
@@ -188,14 +188,16 @@ func (f *Feed) add(entry lack) priority.Ticket {
 	ticket := f.backlog.add(entry)
 	f.reserve(ticket)
 	if f.partition.table(entry.ref).ID().Dense() {
-		f.layers = append(f.layers, ticket)
+		f.layers.add(ticket, entry.floor, int64(entry.bytes))
 	}
 	return ticket
 }
 
 func (f *Feed) schedule(now time.Duration, ticket priority.Ticket, item priority.Item) {
 	f.backlog.setBytes(ticket, item.Bytes)
-	if !f.standby && !f.partition.table(item.Ref).ID().Dense() {
+	if f.partition.table(item.Ref).ID().Dense() {
+		f.layers.resize(ticket, int64(item.Bytes))
+	} else if !f.standby {
 		f.queue.Put(now, ticket, item)
 	}
 }
@@ -216,7 +218,7 @@ func (f *Feed) forget(ref priority.Ref) {
 func (f *Feed) remove(ticket priority.Ticket) {
 	ref := f.backlog.at(ticket).ref
 	if f.partition.table(ref).ID().Dense() {
-		f.layers = slices.DeleteFunc(f.layers, func(other priority.Ticket) bool { return other == ticket })
+		f.layers.remove(ticket)
 	} else if !f.standby {
 		f.queue.Remove(ticket)
 	}

@@ -63,7 +63,7 @@ func (s *Sender) Forwarding() bool { return s.forwarding == forwarding }
 func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.lacksRows() }
 
 // lacksRows reports whether the backlog has anything but dense layers.
-func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > len(f.layers) }
+func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > f.layers.len() }
 
 // chooseForwarding begins a run of forwarding, if the receiver has caught up.
 func (s *Sender) chooseForwarding(now time.Duration) {

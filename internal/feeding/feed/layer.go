@@ -1,14 +1,56 @@
 package feed
 
 import (
+	"container/list"
 	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
+
+// layerQueue is the dense layers of a backlog, in the order in which they entered it. The zero value is empty.
+type layerQueue struct {
+	order  list.List // of *waitingLayer
+	places map[priority.Ticket]*list.Element
+	floors frontier.Floors
+	bytes  int64
+}
+
+type waitingLayer struct {
+	ticket  priority.Ticket
+	counted frontier.Counter
+	bytes   int64
+}
+
+func (q *layerQueue) len() int { return len(q.places) }
+
+func (q *layerQueue) first() priority.Ticket { return q.order.Front().Value.(*waitingLayer).ticket }
+
+func (q *layerQueue) add(ticket priority.Ticket, floor row.Version, bytes int64) {
+	if q.places == nil {
+		q.places = map[priority.Ticket]*list.Element{}
+	}
+	q.places[ticket] = q.order.PushBack(&waitingLayer{ticket, q.floors.Add(floor), bytes})
+	q.bytes += bytes
+}
+
+func (q *layerQueue) resize(ticket priority.Ticket, bytes int64) {
+	layer := q.places[ticket].Value.(*waitingLayer)
+	q.bytes += bytes - layer.bytes
+	layer.bytes = bytes
+}
+
+func (q *layerQueue) remove(ticket priority.Ticket) {
+	layer := q.order.Remove(q.places[ticket]).(*waitingLayer)
+	delete(q.places, ticket)
+	q.floors.Remove(layer.counted)
+	q.bytes -= layer.bytes
+}
 
 // transfer is one version of a dense layer, being sent in pieces. It is sent
 // to the end even if the layer changes, or a busy layer would never arrive.
@@ -29,14 +71,48 @@ func newTransfer(table row.Table, layer row.Row, mend *wire.Mend) transfer {
 
 // HasLayer reports whether NextPiece has something to send.
 func (s *Sender) HasLayer() bool {
-	return len(s.transfers)+len(s.feed.layers) > 0 && !s.holdsBack() && len(s.outbox) == 0
+	return len(s.transfers)+s.feed.layers.len() > 0 && !s.holdsBack() && len(s.outbox) == 0
+}
+
+// LayerDemand returns what the waiting layers need of the link. All count as being as old as the oldest. HasLayer must be true.
+//
+// A layer that has changed since its transfer began counts twice. When it arrives, the
+// receiver will have lacked the next version since about that beginning, and may need it at once.
+func (s *Sender) LayerDemand() priority.Demand {
+	f := s.feed
+	if f.layers.len() == 0 {
+		return priority.Demand{}
+	}
+	bytes := f.layers.bytes
+	if len(s.transfers) > 0 {
+		t := &s.transfers[0]
+		bytes += int64(len(t.Value) - t.offset)
+		if t.mend == nil && f.partition.row(f.backlog.at(f.layers.first()).ref).Version == t.Version {
+			bytes -= int64(len(t.Value))
+		}
+	}
+	return f.partition.planner.Demand(f.born(f.layers.floors.Lowest(^row.Version(0))), max(bytes, 1))
+}
+
+// RowDemand returns what the other waiting rows need of the link.
+func (s *Sender) RowDemand(now time.Duration) priority.Demand {
+	f := s.feed
+	pacer, paces := f.queue.(priority.Pacer)
+	switch {
+	case !f.lacksRows() || f.policy == priority.TopK: // which has no deadlines
+		return priority.Demand{}
+	case paces:
+		return pacer.Demand(now)
+	}
+	_, bytes := f.Backlog()
+	return f.partition.planner.Demand(f.LackedSince(), max(bytes-f.layers.bytes, 1))
 }
 
 // NextPiece returns the next piece of a dense layer. HasLayer must be true.
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.at(s.feed.layers[0]).ref
+		ref := s.feed.backlog.at(s.feed.layers.first()).ref
 		partition.check(ref)
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 	}

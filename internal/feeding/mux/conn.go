@@ -83,8 +83,10 @@ type Conn struct {
 	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
 	queues [lanes][]*Stream
 	round  [lanes]uint64
-	// rate is the connection's share of its link, at the last call of Next.
-	rate float64
+	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.
+	rate     float64
+	framedAt time.Duration
+	weight   int
 	// ping is the last one received.
 	ping        uint64
 	pingArrived time.Duration

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// Lane is one of the two queues in which streams wait. Dense layers go ahead of every partition's rows.
+// Lane is one of the two queues in which streams wait. See lanes.go for which goes first.
 type Lane int
 
 // The lanes.
@@ -42,6 +43,7 @@ type Stream struct {
 	// waiting says whether the stream is in each lane's queue, and round when its turn there comes.
 	waiting [lanes]bool
 	round   [lanes]uint64
+	demand  [lanes]priority.Demand
 	// late and onlyWayOut are as SetLateness left them.
 	late       int
 	onlyWayOut bool
@@ -106,7 +108,8 @@ func (c *Conn) Weight() int {
 			weight++
 		}
 	}
-	return max(weight, len(c.queues[LayerLane]), c.padding)
+	c.weight = max(weight, len(c.queues[LayerLane]), c.padding) + c.layerWeight()
+	return c.weight
 }
 
 // waiting returns how many partitions are waiting to send.
@@ -143,7 +146,18 @@ func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
 		return nil
 	}
 	turn.Pace.BytesPerSecond = bytesPerSecond / float64(max(1, rows))
+	if layers > 0 {
+		turn.Pace.BytesPerSecond *= 1 - c.credit.share
+	}
 	queue := c.queues[turn.Lane]
+	if turn.Lane == LayerLane {
+		// It takes the first place and that place's round, so the queue stays in order.
+		place := c.neediestLayers(turn.Now)
+		neediest := queue[place]
+		neediest.round[LayerLane] = queue[0].round[LayerLane]
+		copy(queue[1:], queue[:place])
+		queue[0] = neediest
+	}
 	stream := queue[0]
 	queue[0] = nil
 	c.queues[turn.Lane] = queue[1:]

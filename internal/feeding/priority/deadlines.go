@@ -47,16 +47,20 @@ func newDeadlines(bound tick) deadlines {
 
 // lastCall is the age by which a row must leave for a host that is refusing to
 // become ready: that takes a margin under the bound, and the proof takes time.
-func (d *deadlines) lastCall() tick { return d.bound * 94 / 100 }
+func lastCall(bound tick) tick { return bound * 94 / 100 }
 
 // deadline leaves the rest of the target for the way to the hosts.
-func (d *deadlines) deadline() tick {
+func deadline(bound tick) tick {
 	const usual = ticksInTarget * 97 / 100
-	if d.bound == 0 {
+	if bound == 0 {
 		return usual
 	}
-	return min(usual, d.lastCall())
+	return min(usual, lastCall(bound))
 }
+
+func (d *deadlines) lastCall() tick { return lastCall(d.bound) }
+
+func (d *deadlines) deadline() tick { return deadline(d.bound) }
 
 func (d *deadlines) add(ticket Ticket, born tick, bytes uint32) {
 	period := int64(born >> periodShift)
@@ -121,8 +125,15 @@ func (d *deadlines) spend(claimed bool, bytes uint32) {
 
 // need returns the lowest steady rate, in bytes a tick, that sends every row before it is limit old.
 func (d *deadlines) need(now, oldest, limit tick) float32 {
+	bytes, by := d.mostPressing(now, oldest, limit)
+	return float32(bytes) / float32(max(1, by-now))
+}
+
+// mostPressing returns the bytes that set that rate, and the tick by which they must have left.
+func (d *deadlines) mostPressing(now, oldest, limit tick) (bytes int64, by tick) {
 	sum := d.older
-	rate := float32(sum) / float32(max(1, oldest+limit-now))
+	bytes, by = sum, oldest+limit
+	rate := float32(sum) / float32(max(1, by-now))
 	first := max(d.latest-d.size+1, int64(oldest>>periodShift))
 	unlistedAt := min(max(first, int64(d.unlistedBorn>>periodShift)), d.latest)
 	for period := first; period <= d.latest; period++ {
@@ -130,7 +141,10 @@ func (d *deadlines) need(now, oldest, limit tick) float32 {
 		if period == unlistedAt {
 			sum += d.unlisted
 		}
-		rate = max(rate, float32(sum)/float32(max(1, tick(period)<<periodShift+limit-now)))
+		due := tick(period)<<periodShift + limit
+		if needed := float32(sum) / float32(max(1, due-now)); needed > rate {
+			rate, bytes, by = needed, sum, due
+		}
 	}
-	return rate
+	return bytes, by
 }

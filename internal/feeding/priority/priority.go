@@ -112,4 +112,6 @@ type Pacer interface {
 	Expect(born time.Duration, bytes int64)
 	// Hurry treats the rows born until now as having missed their deadlines.
 	Hurry(now time.Duration)
+	// Demand returns what the waiting rows need in order to meet their deadlines.
+	Demand(now time.Duration) Demand
 }

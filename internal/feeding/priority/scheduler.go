@@ -28,6 +28,10 @@ type scheduler struct {
 	forecast forecast
 	norms    norms
 	price    price
+
+	// demand is what Demand last worked out, at demandedAt.
+	demand     Demand
+	demandedAt tick
 }
 
 // waiting is a row in the backlog. With its places in two lists it takes 48 bytes.
@@ -58,11 +62,12 @@ const (
 
 func newScheduler(planner *Planner) *scheduler {
 	q := &scheduler{
-		planner:   planner,
-		lastPop:   longAgo,
-		deadlines: newDeadlines(planner.tick(planner.bound)),
-		turns:     newWheel(2*recheckWithin, bucketCount),
-		forecast:  newForecast(&planner.writes),
+		planner:    planner,
+		lastPop:    longAgo,
+		demandedAt: longAgo,
+		deadlines:  newDeadlines(planner.tick(planner.bound)),
+		turns:      newWheel(2*recheckWithin, bucketCount),
+		forecast:   newForecast(&planner.writes),
 	}
 	q.heatBuckets = heatBuckets{lists: &q.turns.lists, first: q.turns.spare()}
 	return q

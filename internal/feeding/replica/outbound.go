@@ -250,7 +250,16 @@ func (c *Copy) notifyLacking() {
 }
 
 // notify asks the connection for a turn. The copy's lock is held.
-func (out *Outbound) notify() { out.stream.RequestTurns(true, out.Sender.HasLayer()) }
+func (out *Outbound) notify() { out.requestTurns(true) }
+
+// requestTurns asks for a turn for layers if any are waiting, and says how soon they are due.
+func (out *Outbound) requestTurns(rows bool) {
+	layers := out.Sender.HasLayer()
+	if layers {
+		out.stream.SetDemand(mux.LayerLane, out.Sender.LayerDemand())
+	}
+	out.stream.RequestTurns(rows, layers)
+}
 
 // Take is part of mux.Session. It takes the copy's lock.
 func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Message {
@@ -302,7 +311,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing())
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()
-	out.stream.RequestTurns(more, out.Sender.HasLayer())
+	out.requestTurns(more)
 	return messages
 }
 
@@ -356,4 +365,5 @@ func (out *Outbound) noteLateness(now time.Duration) {
 	late := now - c.Options.Target - out.Feed.LackedSince()
 	steps := min(max(late/step, 0), mux.LateSteps)
 	out.stream.SetLateness(int(steps), len(c.Regions) == 1)
+	out.stream.SetDemand(mux.RowLane, out.Sender.RowDemand(now))
 }

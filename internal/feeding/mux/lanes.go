@@ -1,0 +1,151 @@
+package mux
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+)
+
+// Deadlines divide a connection between dense layers and rows. Each stream says what its waiting layers and rows
+// need in order to meet the target, and to meet the bound. While both lanes have work, layers get the most of:
+//
+//   - half of what the rows' target leaves, so that a layer is fresh whenever the link has room;
+//   - what their own target needs, as far as the rows' leaves that;
+//   - what their bound needs, and an eighth of what neither lane needs for the bound.
+//
+// If the bound needs more than there is, the lane with the earlier deadline has its need, and the other the rest.
+// But a change that has passed the bound already may not push others there, so then each gets a part by its need.
+//
+// Layers save up their share for a while, so that one which is published now and then goes first.
+// A connection with no budget has no known rate, and no row waits for a deadline on it. There the lanes take equal bytes.
+
+// keptForRows is the share that layers never get. Rows' turns also carry every Progress and every comparison.
+const keptForRows = 1.0 / 16
+
+// SetDemand says what the stream has waiting in a lane.
+func (s *Stream) SetDemand(lane Lane, demand priority.Demand) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.demand[lane] = demand
+}
+
+// need is the shares of a connection that one lane needs.
+type need struct {
+	target, bound float64
+	// by is the earliest time that the bound sets, and lost says that some change has passed the bound.
+	by   time.Duration
+	lost bool
+}
+
+// need adds up a lane's demands. The connection's lock is held.
+func (c *Conn) need(lane Lane, now time.Duration) need {
+	sum := need{by: math.MaxInt64}
+	for _, stream := range c.queues[lane] {
+		demand := stream.demand[lane]
+		if demand.Bound.Bytes == 0 {
+			continue
+		}
+		// Rows are left until their deadline, so some partition's always need everything for a moment.
+		most := c.rate
+		if lane == RowLane {
+			most /= float64(len(c.queues[lane]))
+		}
+		sum.target += demand.Target.Rate(now, most) / c.rate
+		sum.bound += demand.Bound.Rate(now, c.rate) / c.rate
+		sum.by = min(sum.by, demand.Bound.By)
+		sum.lost = sum.lost || now >= demand.Lost
+	}
+	sum.bound = min(sum.bound, 1)
+	sum.target = min(max(sum.target, sum.bound), 1)
+	return sum
+}
+
+// layerShare returns the part of a busy connection that layers get.
+func layerShare(rows, layers need) float64 {
+	var share float64
+	switch spare := 1 - rows.bound - layers.bound; {
+	case spare >= 0:
+		left := 1 - rows.target
+		share = max(left/2, min(layers.target, left), layers.bound+spare/8)
+	case rows.lost || layers.lost:
+		share = layers.bound / (layers.bound + rows.bound)
+	case layers.by <= rows.by:
+		share = layers.bound
+	default:
+		share = 1 - rows.bound
+	}
+	return share
+}
+
+// layerCredit is how many bytes layers may send ahead of rows.
+type layerCredit struct {
+	bytes  float64
+	share  float64
+	earned time.Duration
+	primed bool
+}
+
+// divide begins a frame. The connection's lock is held.
+func (c *Conn) divide(now time.Duration) {
+	credit := &c.credit
+	if !c.hasBudget() {
+		credit.share = 0.5
+		if !credit.primed {
+			credit.primed, credit.bytes = true, maxTurnBytes
+		}
+		return
+	}
+	credit.share = min(layerShare(c.need(RowLane, now), c.need(LayerLane, now)), 1-keptForRows)
+	limit := c.rate * (c.options.Target / 20).Seconds()
+	if !credit.primed {
+		credit.primed, credit.bytes, credit.earned = true, limit, now
+	}
+	credit.bytes = min(limit, credit.bytes+credit.share*c.rate*(now-credit.earned).Seconds())
+	credit.earned = now
+}
+
+func (c *Conn) hasBudget() bool { return c.rate > 0 && !math.IsInf(c.rate, 1) }
+
+// countTurn takes in a message of a turn. Pieces that went while no row was waiting run up a debt of one turn at most.
+func (c *Conn) countTurn(turn Turn, bytes int) {
+	switch {
+	case turn.Lane == LayerLane:
+		c.credit.bytes = max(c.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))
+	case !c.hasBudget():
+		c.credit.bytes = min(c.credit.bytes+float64(bytes), maxTurnBytes)
+	}
+}
+
+// neediestLayers returns the place in the layers' queue of the stream whose turn it is. That is the first,
+// unless another's deadline needs more than an even part of the lane. The connection's lock is held.
+func (c *Conn) neediestLayers(now time.Duration) (place int) {
+	if !c.hasBudget() {
+		return 0
+	}
+	queue := c.queues[LayerLane]
+	most := c.credit.share * c.rate / float64(len(queue))
+	for i, stream := range queue {
+		if rate := stream.demand[LayerLane].Target.Rate(now, c.rate); rate > most {
+			place, most = i, rate
+		}
+	}
+	return place
+}
+
+// layerWeight returns the weight that layers add to a connection's, so that rows on the link's other connections cannot
+// keep them past the bound. It is what the bound needs of them, in units of what each weight has lately got.
+// Layers that have passed the bound add none, or a region that is catching up would take the others' budget. The connection's lock is held.
+func (c *Conn) layerWeight() int {
+	if !c.hasBudget() {
+		return 0
+	}
+	eachGets, most := c.rate/float64(max(c.weight, 1)), float64(max(c.options.Partitions, 8))
+	needed := 0.0
+	for _, stream := range c.queues[LayerLane] {
+		if demand := stream.demand[LayerLane]; c.framedAt < demand.Lost {
+			needed += demand.Bound.Rate(c.framedAt, most*eachGets)
+		}
+	}
+	return int(min(math.Round(needed/eachGets), most))
+}
