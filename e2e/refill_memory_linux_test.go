@@ -12,14 +12,10 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // docs/sizing.md gives a relay 1.22 times its rows, and feeds.memory. Both relays lose their disks, one comes back first, and a host has the rows.
 func TestARelayThatIsRefilledStaysWithinItsMemory(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	refillWithinMemory(t, "on")
 }
 

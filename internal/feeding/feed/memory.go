@@ -145,7 +145,7 @@ func (p *Partition) dropBase(ref priority.Ref, name base) {
 func (p *Partition) Settle(overdue row.Version) {
 	p.overdue = overdue
 	p.shed()
-	used := p.bases.shrink() + p.log.bytes
+	used := p.bases.shrink() + p.log.bytes + p.borrowed
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()
 		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
@@ -155,6 +155,15 @@ func (p *Partition) Settle(overdue row.Version) {
 	}
 	_, _, rows := p.Rows.Size()
 	p.account.set(used, rows)
+}
+
+// Borrow charges for so many bytes that are held outside the partition, in place of those that it was last given.
+// It reports false if that is more than before, and the node is then over its limit.
+func (p *Partition) Borrow(bytes int64) (fits bool) {
+	more := bytes - p.borrowed
+	p.account.charge(more)
+	p.borrowed = bytes
+	return more <= 0 || p.account.free() >= 0
 }
 
 // BaseBytes returns the size of the bases that are in use.

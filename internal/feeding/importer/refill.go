@@ -24,6 +24,9 @@ import (
 //	subscribed ──Start──► fetching ──► checking ──► over
 //	                         ▲────────────┘ another host, if this one had too little
 //
+// Each fetched row is freed once it has been checked, so rows that the copy lacks are held only once. Those
+// that it will have no room of its own for, since it has older versions of them, are charged to the feeds' memory.
+//
 // A host that lies, stalls or floods therefore costs a bounded time and memory, and then the link's bytes.
 
 const (
@@ -74,8 +77,8 @@ type fetch struct {
 	began    time.Duration
 	// above is the copy's frontier at the start. The host sends only newer rows.
 	above row.Version
-	// accepted counts the rows that were vouched for.
-	accepted int
+	// fetched counts the rows that had come when the host finished, and accepted those that were vouched for.
+	fetched, accepted int
 }
 
 // hostToRefillFrom returns a host that claims to be ahead of both relays, and has not been tried.
@@ -179,9 +182,21 @@ func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, mess
 	if f == nil || f.Peer != host || f.Number != message.Session {
 		return
 	}
-	if err := f.take(context, message, in.Receiver); err != nil || f.receiver.State() == feed.CaughtUp {
+	err := f.take(context, message, in.Receiver)
+	if err == nil && !c.Partition.Borrow(c.surplus(f, in.Receiver)) {
+		err = errors.New("feeds.memory has no room for more of its rows, so the rest will cross the link")
+	}
+	if err != nil || f.receiver.State() == feed.CaughtUp {
 		c.endFetch(context.Now, in, err)
 	}
+}
+
+// surplus returns how many bytes a fetch and the copy hold beyond what the copy will once it has caught up.
+func (c *relayCopy) surplus(f *fetch, importer *feed.Receiver) int64 {
+	_, expected := importer.SenderSize()
+	_, _, held := c.Partition.Rows.Size()
+	_, _, fetched := f.rows.Rows.Size()
+	return max(0, fetched-max(0, expected-held)-spareBytes)
 }
 
 // take applies a host's message, within the limits that the import's sender has set by its own size.
@@ -217,7 +232,16 @@ func (c *relayCopy) endFetch(now time.Duration, in *replica.Inbound, cause error
 	f.hangUp()
 	c.fetchedAt = now
 	candidates := in.Receiver.FetchedRows(f.rows, f.above, &f.accepted, c.receivers)
-	candidates.Refuse = func(table row.Table, r row.Row) { c.noteRefused(f.Peer.Remote.Name, table, r) }
+	f.fetched, _, _ = f.rows.Rows.Size()
+	accept := candidates.Accept
+	candidates.Accept = func(table row.Table, r row.Row) {
+		accept(table, r)
+		f.free(table, r.Key)
+	}
+	candidates.Refuse = func(table row.Table, r row.Row) {
+		c.noteRefused(f.Peer.Remote.Name, table, r)
+		f.free(table, r.Key)
+	}
 	in.BeginChecks(candidates)
 	in.ContinueChecks(now)
 }
@@ -228,6 +252,14 @@ func (c *relayCopy) receivers(yield func(*feed.Receiver) bool) {
 		if !yield(in.Receiver) {
 			return
 		}
+	}
+}
+
+// free lets go of a row that has been checked. No later check covers its key.
+func (f *fetch) free(id row.Table, key row.Key) {
+	table := f.rows.Rows.Table(id)
+	if slot, present := table.Find(key); present && table.Intact(slot) {
+		table.Retire(slot)
 	}
 }
 
@@ -243,6 +275,7 @@ func (r *refill) Close() {
 	if r.fetch != nil {
 		r.fetch.hangUp()
 		r.fetch.rows.Close()
+		r.copy.Partition.Borrow(0)
 		r.fetch = nil
 	}
 }
@@ -252,11 +285,10 @@ func (r *refill) Continue(now time.Duration) (more bool) {
 	c := r.copy
 	enough := false
 	if f := r.fetch; f != nil {
-		fetched, _, _ := f.rows.Rows.Size()
 		held, _, _ := c.Partition.Rows.Size()
 		expected, _ := r.in.Receiver.SenderSize()
-		c.Log.Info("checked a host's rows", "host", f.Peer.Remote.Name, "against", r.in.Peer.Remote.Name, "rows", fetched, "accepted", f.accepted)
-		enough = 2*f.accepted >= fetched && 2*held >= expected
+		c.Log.Info("checked a host's rows", "host", f.Peer.Remote.Name, "against", r.in.Peer.Remote.Name, "rows", f.fetched, "accepted", f.accepted)
+		enough = 2*f.accepted >= f.fetched && 2*held >= expected
 		r.Close()
 	}
 	if !enough && r.beginFetch(now) {

@@ -44,6 +44,13 @@ func zeroFrom(mapping []byte, offset int) {
 	keepSmall(rest)
 }
 
+// discardWithin frees the whole pages among some bytes of a mapping.
+func discardWithin(bytes []byte) {
+	page := unix.Getpagesize()
+	bytes = bytes[-uintptr(unsafe.Pointer(&bytes[0]))%uintptr(page):]
+	zeroFrom(bytes[:len(bytes)/page*page], 0)
+}
+
 func unmap(mapping []byte) {
 	if err := unix.Munmap(mapping); err != nil {
 		panic("store: unmap: " + err.Error())

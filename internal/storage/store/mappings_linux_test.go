@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -73,5 +76,38 @@ func TestABlockThatIsUsedAgainIsAllZeros(t *testing.T) {
 			record[0], record[999] = 1, 1
 		}
 		slab.Close()
+	}
+}
+
+func TestRetiredRowsGiveTheirMemoryBackAndLeaveTheOthersIntact(t *testing.T) {
+	const rows, kept = 20_000, 12_345
+	table := NewTable(row.NewTable("items", row.FP32, 256))
+	defer table.Close()
+	for key := range row.Key(rows) {
+		table.Set(table.Insert(key<<48), 1, make([]byte, table.ID().Width()))
+	}
+	resident := func() (bytes int) {
+		for _, mapping := range table.records.mappings {
+			pages := make([]byte, len(mapping)/os.Getpagesize()+1)
+			if _, _, failure := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&pages[0]))); failure != 0 {
+				t.Fatal(failure)
+			}
+			for _, state := range pages {
+				bytes += int(state&1) * os.Getpagesize()
+			}
+		}
+		return bytes
+	}
+	before := resident()
+	for slot := range table.Scan(row.Range{}.Keys()) {
+		if !table.Intact(slot) {
+			t.Fatalf("row %d is damaged", slot)
+		}
+		if slot != kept {
+			table.Retire(slot)
+		}
+	}
+	if after := resident(); after > before/4 || table.Len() != 1 || !table.Intact(kept) {
+		t.Errorf("of %d bytes, %d are still resident for %d rows", before, after, table.Len())
 	}
 }

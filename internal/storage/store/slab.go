@@ -42,6 +42,8 @@ type Slab struct {
 	// issued is how many numbers were ever handed out.
 	issued   uint32
 	nextFree uint32
+	// retired counts the retired records of each batch; see Retire.
+	retired []uint32
 }
 
 type reservation struct {
@@ -123,6 +125,21 @@ func (s *Slab) Truncate(end uint32) {
 func (s *Slab) Free(number uint32) {
 	binary.LittleEndian.PutUint32(s.record(number), s.nextFree)
 	s.nextFree = number
+}
+
+// Retire gives up a record for good. Once all of a batch of neighbouring records have been, their memory is returned.
+func (s *Slab) Retire(number uint32) {
+	const batchBytes = 1 << 20
+	// A batch is a power of two of records, so that each but the first lies in one chunk.
+	shift := bits.Len(uint(batchBytes / s.stride))
+	batch := int(number >> shift)
+	for batch >= len(s.retired) {
+		s.retired = append(s.retired, 0)
+	}
+	s.retired[batch]++
+	if batch > 0 && s.retired[batch] == 1<<shift {
+		discardWithin(s.record(uint32(batch) << shift)[:s.stride<<shift])
+	}
 }
 
 // At returns an allocated record.

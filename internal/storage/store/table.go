@@ -159,10 +159,21 @@ func (t *Table) Restamp(version row.Version) {
 
 // Remove forgets a row, leaving no tombstone. The row must be Intact; see Discard.
 func (t *Table) Remove(slot Slot) {
+	t.unlist(slot)
+	t.records.Free(uint32(slot))
+}
+
+// Retire is Remove for a table that is being emptied. The slot is never used again, and so
+// its memory can go back to the system with that of its neighbours. Bytes still counts it.
+func (t *Table) Retire(slot Slot) {
+	t.unlist(slot)
+	t.records.Retire(uint32(slot))
+}
+
+func (t *Table) unlist(slot Slot) {
 	t.Set(slot, 0, nil)
 	t.tombstones--
 	t.index.remove(t.index.key(slot))
-	t.records.Free(uint32(slot))
 }
 
 // RemoveUpTo forgets every intact row up to a version, and reports whether that was all
