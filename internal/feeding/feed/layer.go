@@ -1,55 +1,87 @@
 package feed
 
 import (
-	"container/list"
+	"cmp"
+	"container/heap"
 	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// layerQueue is the dense layers of a backlog, in the order in which they entered it. The zero value is empty.
+// layerQueue is the dense layers of a backlog. The zero value is empty.
+//
+// The one with the lowest floor goes first, since the frontier waits for it. In the order in which a comparison
+// finds them, sessions that each last for one layer would all send the same one.
 type layerQueue struct {
-	order  list.List // of *waitingLayer
-	places map[priority.Ticket]*list.Element
-	floors frontier.Floors
-	bytes  int64
+	heap     layerHeap
+	byTicket map[priority.Ticket]*waitingLayer
+	bytes    int64
+	added    uint64
 }
 
 type waitingLayer struct {
-	ticket  priority.Ticket
-	counted frontier.Counter
-	bytes   int64
+	ticket priority.Ticket
+	floor  row.Version
+	bytes  int64
+	// number breaks ties, and place is in the heap.
+	number uint64
+	place  int
 }
 
-func (q *layerQueue) len() int { return len(q.places) }
+func (q *layerQueue) len() int { return len(q.heap) }
 
-func (q *layerQueue) first() priority.Ticket { return q.order.Front().Value.(*waitingLayer).ticket }
+func (q *layerQueue) first() *waitingLayer { return q.heap[0] }
 
 func (q *layerQueue) add(ticket priority.Ticket, floor row.Version, bytes int64) {
-	if q.places == nil {
-		q.places = map[priority.Ticket]*list.Element{}
+	if q.byTicket == nil {
+		q.byTicket = map[priority.Ticket]*waitingLayer{}
 	}
-	q.places[ticket] = q.order.PushBack(&waitingLayer{ticket, q.floors.Add(floor), bytes})
+	q.added++
+	q.byTicket[ticket] = &waitingLayer{ticket: ticket, floor: floor, bytes: bytes, number: q.added}
+	heap.Push(&q.heap, q.byTicket[ticket])
 	q.bytes += bytes
 }
 
 func (q *layerQueue) resize(ticket priority.Ticket, bytes int64) {
-	layer := q.places[ticket].Value.(*waitingLayer)
+	layer := q.byTicket[ticket]
 	q.bytes += bytes - layer.bytes
 	layer.bytes = bytes
 }
 
 func (q *layerQueue) remove(ticket priority.Ticket) {
-	layer := q.order.Remove(q.places[ticket]).(*waitingLayer)
-	delete(q.places, ticket)
-	q.floors.Remove(layer.counted)
+	layer := q.byTicket[ticket]
+	heap.Remove(&q.heap, layer.place)
+	delete(q.byTicket, ticket)
 	q.bytes -= layer.bytes
+}
+
+type layerHeap []*waitingLayer
+
+func (h layerHeap) Len() int { return len(h) }
+
+func (h layerHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].floor, h[j].floor), cmp.Compare(h[i].number, h[j].number)) < 0
+}
+
+func (h layerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i, j
+}
+
+func (h *layerHeap) Push(layer any) {
+	layer.(*waitingLayer).place = len(*h)
+	*h = append(*h, layer.(*waitingLayer))
+}
+
+func (h *layerHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }
 
 // transfer is one version of a dense layer, being sent in pieces. It is sent
@@ -87,11 +119,12 @@ func (s *Sender) LayerDemand() priority.Demand {
 	if len(s.transfers) > 0 {
 		t := &s.transfers[0]
 		bytes += int64(len(t.Value) - t.offset)
-		if t.mend == nil && f.partition.row(f.backlog.at(f.layers.first()).ref).Version == t.Version {
+		table := f.partition.Rows.Existing(t.table)
+		if slot, present := table.Find(t.Key); present && t.mend == nil && table.Row(slot).Version == t.Version {
 			bytes -= int64(len(t.Value))
 		}
 	}
-	return f.partition.planner.Demand(f.born(f.layers.floors.Lowest(^row.Version(0))), max(bytes, 1))
+	return f.partition.planner.Demand(f.born(f.layers.first().floor), max(bytes, 1))
 }
 
 // RowDemand returns what the other waiting rows need of the link.
@@ -112,7 +145,7 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.at(s.feed.layers.first()).ref
+		ref := s.feed.backlog.at(s.feed.layers.first().ticket).ref
 		partition.check(ref)
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 	}
@@ -133,6 +166,15 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	}
 	s.sent++
 	return &wire.Message{Body: &wire.Message_Piece{Piece: piece}}
+}
+
+// LayerUnderWay returns a number for the dense layer of which only part has arrived, or zero if there is none.
+// If the session ends, that part is lost.
+func (r *Receiver) LayerUnderWay() uint64 {
+	if len(r.layer) == 0 {
+		return 0
+	}
+	return r.layers + 1
 }
 
 // assembly gathers the pieces of a layer, which is applied only when whole.

@@ -35,6 +35,7 @@ type Receiver struct {
 	promised row.Version
 	applied  uint64
 	layer    assembly
+	layers   uint64 // that have arrived whole
 	numbered numberedTables
 	receipts receipts
 	// telling says that the sender wants more of the history, from told on.
@@ -163,6 +164,7 @@ func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
 	var rows []row.Row
 	if complete {
 		rows = append(rows, layer)
+		r.layers++
 	}
 	r.apply(context, table, rows, piece.Mend, nil)
 	r.applied++

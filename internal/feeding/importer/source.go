@@ -26,6 +26,7 @@ type sources struct {
 	// route is the site that the region should import from, or "".
 	route     debounce.Value[string]
 	diversion route.Diversion
+	leaving   leaving
 	// hears is whether the origin offers this relay the partition.
 	hears bool
 	// choice decides whether this relay imports, and action is what it last decided.
@@ -80,6 +81,9 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	}
 	c.hears = slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Role == replica.Origin && offers(peer) })
 	choice := c.node.options.Route(c.ID, view)
+	if c.awaitsLayer(now, current, choice.Site != view.Source && current != nil && offers(current.Peer)) {
+		choice.Site = view.Source
+	}
 	site := c.route.Follow(now, choice.Site, choice.Wait)
 	if site != view.Source && c.preferred() {
 		c.Log.Info("route changed", "from", view.Source, "to", site)
@@ -111,6 +115,30 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 			c.nextClaim = now + refusedRetry
 		}
 	}
+}
+
+// leaving is a session that the route would leave, and the dense layer that was under way when it first would have.
+type leaving struct {
+	session *replica.Inbound
+	layer   uint64
+	since   time.Duration
+}
+
+// awaitsLayer reports whether a move away from a source that works must wait for the rest of a dense layer.
+//
+// The frontier stands still while a large layer crosses, so the source looks slow, and so will the next. Each
+// move would throw away the part that has come, and no layer that outlasts the route's patience would ever arrive.
+func (c *relayCopy) awaitsLayer(now time.Duration, current *replica.Inbound, wouldLeave bool) bool {
+	if !wouldLeave {
+		c.leaving = leaving{}
+		return false
+	}
+	layer := current.Receiver.LayerUnderWay()
+	if c.leaving.session != current {
+		c.leaving = leaving{session: current, layer: layer, since: now}
+	}
+	works := !c.diversion.Congested(now) && current.Peer.Silence(now) < time.Second
+	return works && layer != 0 && layer == c.leaving.layer && now-c.leaving.since < c.Bound()
 }
 
 // stepChoice shows package failover what this relay sees. source is the node of site to import from, or nil.

@@ -11,7 +11,7 @@ import (
 // need in order to meet the target, and to meet the bound. While both lanes have work, layers get the most of:
 //
 //   - half of what the rows' target leaves, so that a layer is fresh whenever the link has room;
-//   - what their own target needs, as far as the rows' leaves that;
+//   - what their own target needs, as far as the rows' leaves that, or up to half of what neither lane needs for the bound;
 //   - what their bound needs, and an eighth of what neither lane needs for the bound.
 //
 // If the bound needs more than there is, the lane with the earlier deadline has its need, and the other the rest.
@@ -67,7 +67,7 @@ func layerShare(rows, layers need) float64 {
 	switch spare := 1 - rows.bound - layers.bound; {
 	case spare >= 0:
 		left := 1 - rows.target
-		share = max(left/2, min(layers.target, left), layers.bound+spare/8)
+		share = max(left/2, min(layers.target, max(left, layers.bound+spare/2)), layers.bound+spare/8)
 	case rows.lost || layers.lost:
 		share = layers.bound / (layers.bound + rows.bound)
 	case layers.by <= rows.by:
