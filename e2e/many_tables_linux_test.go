@@ -96,15 +96,15 @@ func holdManyLargeTables(t *testing.T, tables int) {
 	}
 }
 
-// As many tables as a cluster can record, on the 60 partitions of an origin node of docs/sizing.md. Each has a few wide rows
-// in every partition. A third of them change while the region is cut off, and the origin is restarted on the way.
+// As many tables as a cluster can record, on the 60 partitions of an origin node of docs/sizing.md. Each has about two rows
+// in every partition. Then the origin is restarted, and a relay loses its disk.
 func TestAClusterHoldsTenThousandTables(t *testing.T) {
 	if !*heavy {
 		t.Skip("it takes gigabytes: run it with -heavy")
 	}
 	const tables, rowsInEach, dimension = 10_000, 120, 8
 	plan := smallest()
-	plan.Binary, plan.TLS, plan.Copies, plan.Cuttable = plainBinary, false, 0, true
+	plan.Binary, plan.TLS, plan.Copies = plainBinary, false, 0
 	var settings strings.Builder
 	settings.WriteString("cluster: e2e\npartitions: 60\ngroups: 3\ntables:")
 	for i := range tables {
@@ -121,33 +121,28 @@ func TestAClusterHoldsTenThousandTables(t *testing.T) {
 	}
 	values := client.Encode(nil, client.FP32, make([]float32, rowsInEach*dimension))
 	for first := 0; first < tables; first += 100 {
-		var batches []client.Batch
-		for table := first; table < first+100; table++ {
-			batches = append(batches, client.Batch{Table: fmt.Sprint("table", table), IDs: ids, Values: values})
-		}
 		var publishing errgroup.Group
-		for _, batch := range batches {
+		for table := first; table < first+100; table++ {
 			publishing.Go(func() error {
-				_, err := publisher.Publish(long, batch)
+				_, err := publisher.Publish(long, client.Batch{Table: fmt.Sprint("table", table), IDs: ids, Values: values})
 				return err
 			})
 		}
 		c.must(publishing.Wait())
 	}
+	began := time.Now()
 	awaitAll := func() {
 		for _, node := range c.Relays["europe"] {
 			c.awaitRowsOnOrigin(node, tables*rowsInEach)
 			c.awaitReadyz(node)
 		}
+		t.Logf("%v after the last publish, both relays have every row and are ready", time.Since(began).Round(time.Second))
 	}
-	t.Log("published", time.Now())
 	awaitAll()
-	t.Log("arrived", time.Now())
 	for _, node := range c.Origins {
 		node.Kill()
 	}
 	c.startAll(c.Origins...)
 	c.startEmpty(c.Relays["europe"][0])
 	awaitAll()
-	t.Log("again", time.Now())
 }
