@@ -82,6 +82,18 @@ func (f *Feed) prefetchBases(table *rowset.Table, slots []store.Slot, whole bool
 	}
 }
 
+// prefetchLacks asks for the entries of those of some rows that are waiting.
+func (f *Feed) prefetchLacks(table *rowset.Table, slots []store.Slot) {
+	if f.backlog.rows <= cachedRows {
+		return
+	}
+	for _, slot := range slots {
+		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
+			f.backlog.lacks.Prefetch(uint32(ticket))
+		}
+	}
+}
+
 // prefetchBeliefs prepares for a look at what is believed of at most prefetch.Batch rows.
 // It appends their likely slots.
 func (f *Feed) prefetchBeliefs(slots []store.Slot, table *rowset.Table, keys []row.Key) []store.Slot {

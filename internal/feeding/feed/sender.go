@@ -71,10 +71,11 @@ type Pace struct {
 // every table with a change up to its frontier: a copy takes on each table that its own sender compares.
 func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
+	wasDated := f.LackedSince() != frontier.Never
 	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.unknownKeysUpTo = theirs, max(f.unknownKeysUpTo, theirs)
 	f.catchUp(theirs)
-	f.requeue(now)
+	f.requeue(now, wasDated)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
 	f.sender = &Sender{
 		feed:       f,

@@ -98,8 +98,10 @@ func TestANewLeaderQueuesItsBacklogInSteps(t *testing.T) {
 	p := newLongBacklog(t)
 	puts := p.countPuts()
 	p.inSteps("queued", puts, longBacklog, mostQueued, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 1}).Close() })
-	// The leader has no marks for these rows, so each session dates them again.
-	p.inSteps("queued", puts, 2*longBacklog, mostQueued, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 1}).Close() })
+	// The leader has no marks for these rows. The first session that has hints dates them, and no later one.
+	for range 2 {
+		p.inSteps("queued", puts, 2*longBacklog, mostQueued, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 1, AgeMs: 1000}).Close() })
+	}
 	p.finish(func() {})
 }
 

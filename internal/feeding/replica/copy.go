@@ -25,6 +25,10 @@ type Copy struct {
 	Log     *slog.Logger
 	Policy  Policy
 
+	// remoteTurn is held around the lock for the work of sessions with other sites. During a comparison each of those
+	// wants the lock all the time, for milliseconds. So a commit or a lookup waits for one of them, and not for each in turn.
+	remoteTurn sync.Mutex
+
 	sync.RWMutex
 	Contents
 	// Outbound is the sessions in which the copy sends, and Inbound those in which it receives.
@@ -131,6 +135,21 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.sweepTombstones(now)
 	c.settle(now)
 	c.Partition.Step(now)
+}
+
+// lockFor takes the lock for the work of a peer's session, and unlockFor releases it.
+func (c *Copy) lockFor(peer *Peer) {
+	if !peer.Local() {
+		c.remoteTurn.Lock()
+	}
+	c.Lock()
+}
+
+func (c *Copy) unlockFor(peer *Peer) {
+	c.Unlock()
+	if !peer.Local() {
+		c.remoteTurn.Unlock()
+	}
 }
 
 // disconnect forgets all that involves a peer.

@@ -124,8 +124,8 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	if feed.CanPrepare(message) {
 		context = c.prepare(peer, context, message)
 	}
-	c.Lock()
-	defer c.Unlock()
+	c.lockFor(peer)
+	defer c.unlockFor(peer)
 	if c.closed || peer.Closed() {
 		return
 	}

@@ -267,8 +267,8 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		return longer
 	}
 	c := out.copy
-	c.Lock()
-	defer c.Unlock()
+	c.lockFor(out.Peer)
+	defer c.unlockFor(out.Peer)
 	if out.Sender == nil {
 		return messages
 	}

@@ -4,8 +4,11 @@ import (
 	"math"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -82,4 +85,28 @@ func TestALargeCopySearchesForAFalseVersionInStepsAndRefusesMeanwhile(t *testing
 			t.Errorf("the relay has %v, has mended %d rows, and says: %v", r, status.Mended, status.NotReady)
 		}
 	})
+}
+
+// Nor may it hold digests of a whole partition, though they take few bytes.
+func TestAFrameEndsAfterAFewLargeMessagesOfDigests(t *testing.T) {
+	p := newPair(t)
+	p.origin.Copy(0).Commit(p.now, 5, manyWrites(100_000))
+	most := 0
+	p.run(t, 10, func(encoded []byte) []byte {
+		var frame wire.Frame
+		if err := proto.Unmarshal(encoded, &frame); err != nil {
+			t.Fatal(err)
+		}
+		ranges := 0
+		for _, message := range frame.Messages {
+			if digests := message.GetDigests(); digests.GetBits() == uint32(row.RangeBits(100_000, 512)) {
+				ranges += len(digests.Sums)
+			}
+		}
+		most = max(most, ranges)
+		return encoded
+	})
+	if most == 0 || most > 150 {
+		t.Errorf("one frame had the digests of %d ranges, of about 400 rows each", most)
+	}
 }

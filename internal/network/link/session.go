@@ -209,13 +209,18 @@ func (s *session) send(pacer *background.Pacer) error {
 // there are, it writes whole segments only: the end of a frame waits for the next
 // turn, since a short segment costs as much in headers as a full one.
 func (s *session) use(turn budget.Turn) (more bool, err error) {
+	// Frames that are much work and few bytes, as in a comparison, could take seconds to fill a turn. A ping may be among them.
+	const longestFill = 50 * time.Millisecond
 	step := max(batch/turn.Unit, 1) * turn.Unit
 	for left := turn.Bytes; left > 0; left -= step {
-		want := min(left, step)
+		want, began := min(left, step), clock.Now()
 		for s.socket.queued() < want {
 			if !s.queueFrame(turn) {
 				err := s.socket.sealAndFlush(want)
 				return s.socket.queued() > 0, err // sealing adds bytes
+			}
+			if s.socket.queued() < want && clock.Now()-began > longestFill {
+				return true, s.socket.sealAndFlush(want)
 			}
 		}
 		if err := s.socket.sealAndFlush(want); err != nil {
