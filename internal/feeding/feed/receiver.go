@@ -25,6 +25,9 @@ type Receiver struct {
 	// SenderTables is what the sender holds, if it awaits checks.
 	SenderTables []*wire.TableSize
 
+	// senderHas is the same tables, by id.
+	senderHas map[row.Table]bool
+
 	partition *Partition
 	state     State
 	// tables is how many tables the subscription named.
@@ -120,6 +123,10 @@ func (r *Receiver) start(start *wire.Start) error {
 	r.followStart(start)
 	r.SenderFrontier, r.horizon = row.Version(start.Frontier), row.Version(start.Horizon)
 	r.telling, r.restamped, r.SenderTables = start.WantsHistory, row.Version(start.Restamped), start.Sizes
+	r.senderHas = make(map[row.Table]bool, len(start.Sizes))
+	for _, size := range start.Sizes {
+		r.senderHas[row.Table(size.Table)] = true
+	}
 	rows, filled := r.partition.Rows, func(table *rowset.Table) bool { return table.Len() > 0 }
 	if rows.Frontier < r.horizon && slices.ContainsFunc(rows.Tables()[r.tables:], filled) {
 		return errors.New("a table arrived that the sender would not compare")

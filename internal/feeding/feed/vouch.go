@@ -2,7 +2,6 @@ package feed
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/vouch"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -77,7 +76,7 @@ func (r *Receiver) SenderSize() (rows int, bytes int64) {
 
 // SenderHas reports whether a table is among SenderTables.
 func (r *Receiver) SenderHas(id row.Table) bool {
-	return slices.ContainsFunc(r.SenderTables, func(size *wire.TableSize) bool { return row.Table(size.Table) == id })
+	return r.senderHas[id]
 }
 
 // PrecedesOverride reports whether the copy's frontier is from before an override that the sender has passed.

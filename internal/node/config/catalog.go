@@ -59,8 +59,9 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 				table.Name, shapeInWords(table.ID()), shapeInWords(id)))
 		}
 	}
+	inFile := c.tablesByName()
 	for _, name := range recorded.Names() {
-		if _, err := c.Table(name); err != nil {
+		if inFile[name] == nil {
 			found = append(found, fmt.Errorf("its file lacks table %q, which the origin recorded with %s: add it to the file", name, shapeInWords(recorded.Tables[name])))
 		}
 	}

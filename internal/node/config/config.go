@@ -100,6 +100,15 @@ func (c *Config) Table(name string) (Table, error) {
 	return find(c.Tables, "table", name, func(t Table) string { return t.Name })
 }
 
+// tablesByName is for a caller that looks up every table, of which there may be thousands.
+func (c *Config) tablesByName() map[string]*Table {
+	byName := make(map[string]*Table, len(c.Tables))
+	for i := range c.Tables {
+		byName[c.Tables[i].Name] = &c.Tables[i]
+	}
+	return byName
+}
+
 // OriginNode returns the origin node of that name, or an error that lists the others.
 func (c *Config) OriginNode(name string) (Node, error) {
 	return find(c.Origin.Nodes, "origin node", name, nodeName)

@@ -137,8 +137,9 @@ func (c *Config) CanBecome(next *Config) error {
 	if c.Fingerprint() != next.Fingerprint() {
 		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
 	}
+	successors := next.tablesByName()
 	for _, table := range c.Tables {
-		if successor, err := next.Table(table.Name); err != nil || successor.ID() != table.ID() {
+		if successor := successors[table.Name]; successor == nil || successor.ID() != table.ID() {
 			return fmt.Errorf("tables: %q was removed or reshaped: put it back; drop it with `retired: true` and `freshet drop`, and add a new shape under a new name", table.Name)
 		}
 	}

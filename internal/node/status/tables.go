@@ -93,15 +93,18 @@ func (m *merger) warnOfPrecisions(inForce, other *report.ReportResponse) {
 		m.warn(precisionsDiffer, other.Sender.GetName(), "has %s %v, but %s has %v: give every origin node the same configuration, or a change of leader will change the rounding",
 			setting, has, inForce.Sender.GetName(), wanted)
 	}
+	byName := map[string]*report.Table{}
+	for _, table := range other.Tables {
+		byName[table.Name] = table
+	}
 	for _, wanted := range inForce.Tables {
-		i := slices.IndexFunc(other.Tables, func(table *report.Table) bool { return table.Name == wanted.Name })
-		switch {
-		case i < 0: // the node itself reports a table that its file lacks
-		case other.Tables[i].Precision != wanted.Precision:
-			differs(wanted.Name+" at precision", other.Tables[i].Precision, wanted.Precision)
+		switch has := byName[wanted.Name]; {
+		case has == nil: // the node itself reports a table that its file lacks
+		case has.Precision != wanted.Precision:
+			differs(wanted.Name+" at precision", has.Precision, wanted.Precision)
 			return
-		case other.Tables[i].MaxStep != wanted.MaxStep:
-			differs(wanted.Name+" at max_step", stepOr(other.Tables[i].MaxStep, "none"), stepOr(wanted.MaxStep, "none"))
+		case has.MaxStep != wanted.MaxStep:
+			differs(wanted.Name+" at max_step", stepOr(has.MaxStep, "none"), stepOr(wanted.MaxStep, "none"))
 			return
 		}
 	}
