@@ -40,7 +40,15 @@ Regions in a mesh always had to. A host whose relays are both up is as quick as 
 | a restarted relay is ready after | 3.5 s | 15.9 s |
 | the same, just after a change of leader | 2.4 s | 15.9 s |
 
-`TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` prints the second column.
+`TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` prints the second column. With real processes, in one run each of
+`freshet-lab run restart-behind-relay --size 32MB --regions 2`, where a host restarts a minute after one of its relays and the target is 10 minutes:
+
+| in model seconds | before | after |
+|---|---|---|
+| ready after the host's restart (`ready_after_s`, which may be 300) | 11 | 227 |
+| the rise in the region's staleness (`staleness_rise_s`) | 8.7 | 24.2 |
+
+No lookup failed in either.
 
 The upgrade to protocol 3 cannot be spread over days: a node that has not been upgraded gets no rows from one that has, and refuses at the bound.
 
