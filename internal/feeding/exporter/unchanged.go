@@ -10,8 +10,8 @@ import (
 
 // RemoveUnchanged removes the writes whose rows have had the same bytes since before a version,
 // and calls unchanged for each, with the row's own version. It returns the rest, in place of
-// writes, which must all be to one table. It never removes a delete.
-func (c *Copy) RemoveUnchanged(version row.Version, writes []Write, unchanged func(Write, row.Version)) []Write {
+// writes, which must all be to one table. It never removes a delete, nor a write to a row that is at the version rewritten.
+func (c *Copy) RemoveUnchanged(version, rewritten row.Version, writes []Write, unchanged func(Write, row.Version)) []Write {
 	if len(writes) == 0 {
 		return writes
 	}
@@ -32,7 +32,7 @@ func (c *Copy) RemoveUnchanged(version row.Version, writes []Write, unchanged fu
 		table.Prefetch(keys)
 		for _, write := range some {
 			present := rows.Get(table, write.Key)
-			if !rows.Damaged() && !present.Deleted() && present.Version < version && bytes.Equal(present.Value, write.Value) {
+			if !rows.Damaged() && !present.Deleted() && present.Version < version && present.Version != rewritten && bytes.Equal(present.Value, write.Value) {
 				unchanged(write, present.Version)
 			} else {
 				changed = append(changed, write)

@@ -9,9 +9,13 @@ import (
 // In older logs it has only the first, or the first three.
 const kindOverride = 20
 
-// fencesWriters is a flag of every new override. An older entry must be replayed as it was
-// first applied, or the publishes that followed it would be refused this time.
-const fencesWriters = 1
+// These are the flags of every new override. An older entry must be replayed as it was
+// first applied, or the publishes that followed it would have other effects this time.
+const (
+	fencesWriters = 1 << iota
+	// rewritesRows has the next write of each row give it a version, even if its bytes stay; see unchanged.go.
+	rewritesRows
+)
 
 // maxLostEras is how many eras one override can skip. The era to get above is a relay's
 // word, and a version has room for only 1,844. A region that is further ahead needs another override.
@@ -23,7 +27,7 @@ const maxLostEras = 8
 // The id must be random. lostEra is the highest that a region is known to have reached by a lost log, or zero.
 func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 	entry := []byte{kindOverride}
-	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters} {
+	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters | rewritesRows} {
 		entry = binary.LittleEndian.AppendUint64(entry, word)
 	}
 	return entry
@@ -38,7 +42,11 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 		l.nextTerm = binary.LittleEndian.Uint64(body[8:])
 		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
 	}
-	if len(body) == 32 && binary.LittleEndian.Uint64(body[24:])&fencesWriters != 0 {
+	var flags uint64
+	if len(body) == 32 {
+		flags = binary.LittleEndian.Uint64(body[24:])
+	}
+	if flags&fencesWriters != 0 {
 		l.writers.fenceAll()
 	}
 	version := l.version.NextEra(wall)
@@ -47,7 +55,11 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	}
 	l.history.Restamped = version
 	l.issue(version)
-	l.setChanges(l.changes.afterOverride())
+	changed := l.changes.afterOverride()
+	if flags&rewritesRows != 0 {
+		changed.Rewritten = version
+	}
+	l.setChanges(changed)
 	for _, held := range l.copies {
 		held.CommitOverride(version)
 	}

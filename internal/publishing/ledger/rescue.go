@@ -56,6 +56,9 @@ type changes struct {
 	Written, Deleted row.Version
 	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
 	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
+	// MaybeUnchanged is the last publish that may have left a row alone, which is then newer than its version says.
+	// Rewritten is the last override since which none has left alone a row that still has the override's version.
+	MaybeUnchanged, Rewritten row.Version `json:",omitempty"`
 	// Rescues covers the versions that rescues gave. Such a version says when a row came back, and not how new it is.
 	Rescues []versionSpan `json:",omitempty"`
 }
@@ -79,6 +82,9 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 			c.Rescues[1].First = c.Rescues[0].First
 			c.Rescues = c.Rescues[1:]
 		}
+	}
+	if p.skipUnchanged && p.Writes > 0 {
+		c.MaybeUnchanged = version
 	}
 	if p.Deletes > 0 {
 		return c.afterDelete(version)
@@ -159,6 +165,8 @@ func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Verdict = Same
+	case value != nil && exact && changed <= fork && fork < min(salvaged.Version, c.MaybeUnchanged):
+		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict = Lost
 	case salvaged.Version <= fork, exact && changed > salvaged.Version:

@@ -55,6 +55,10 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		entry, err := changeOfRow(after, id, 5)
 		f.mustApply(AsRescue(entry, f.version), err)
 	}
+	writeSameBytes := func(f fixture) {
+		entry, err := changeOfRow(after, id, 1)
+		f.mustApply(WithFlags(entry, SkipUnchanged), err)
+	}
 	type steps = []func(fixture)
 	for name, c := range map[string]struct {
 		shared, since steps
@@ -77,6 +81,8 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		"written since, by a slow clock":                 {since: steps{write(before, id, 1)}, want: Doubtful},
 		"written since, and then an override":            {since: steps{write(after, id, 1), override, reload}, want: Doubtful},
 		"deleted since, and the tombstone is gone":       {since: steps{write(after, id, 0), dropTombstones}, want: Doubtful},
+		"given its own bytes after an override":          {shared: steps{write(noon, id, 1)}, since: steps{override, reload, writeSameBytes}, want: Superseded},
+		"perhaps given its own bytes since":              {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Doubtful},
 		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
 		"written after another salvage":                  {since: steps{rescue, write(after, id, 1)}, want: Superseded},
 	} {

@@ -13,6 +13,9 @@ import (
 // the entry is applied. A member that replays the log over an image that ran ahead ends up with the
 // same rows too. If its row is older than the entry, that is the state which the others compared
 // with. If not, the write loses to the row's version, whatever the comparison would have said.
+//
+// One write is never left alone: a row's first after an override. The rows that the override went on without
+// may yet come back, and only its version can show them that the row has been published since.
 
 // Flags are what an entry says about a publish to a table whose precision is not exact.
 type Flags uint8
@@ -60,7 +63,7 @@ func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
 // the original was left alone by it. A row that has been written since gets the publish's own version.
 func (l *Ledger) removeUnchanged(version row.Version) {
 	for i, held := range l.copies {
-		l.writes[i] = held.RemoveUnchanged(version, l.writes[i], func(write exporter.Write, kept row.Version) {
+		l.writes[i] = held.RemoveUnchanged(version, l.changes.Rewritten, l.writes[i], func(write exporter.Write, kept row.Version) {
 			l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
 			l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
 		})
