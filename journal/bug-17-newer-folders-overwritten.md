@@ -12,5 +12,5 @@ The first now expects the first two nodes not to be ready, and has the region cu
 
 **Cost.** No publishes from the second node's restart until the third's.
 
-**What the simulation found.** A newer folder whose only extra entry was not yet known to be committed was given up as "rolled back", with that entry (seed 204). Such a member is now set aside.
-If it meets a leader that has never heard from it, that entry looks like any old leader's, and Raft overwrites it. That takes a backup made within one write of the newer folder.
+**What the simulation found.** A newer folder whose only extra entry was not yet known to be committed lost that entry (seeds 204 and 1162). Such a member is now set aside, if the leader knows that it had
+acknowledged more, or another node has seen its id with a later log (`TestAFolderThatIsNewerByOnePublishKeepsIt`). [One case is open](bug-newer-by-one-publish.md).

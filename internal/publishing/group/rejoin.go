@@ -108,6 +108,7 @@ func (g *group) standing(now time.Duration) *answer {
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
+		a.StoredTerm = m.storage.last().Term
 		a.Eligible, a.Differing = m.eligible(), len(g.differing(now))
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
@@ -132,6 +133,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 		g.member.weigh(&h, g.answers[from])
 	}
 	g.answers[from] = h
+	g.noteStoredTerm(from, a)
 	if g.believes(now, h) {
 		g.learn(a.Roster)
 	}

@@ -6,7 +6,7 @@ package group_test
 //   - a publish is acknowledged only once it is on two disks;
 //   - an entry is only ever applied on top of one past;
 //   - an acknowledged row is in the end at the origin or set aside, unless an operator took away the last disk that held it;
-//   - one that no two histories have both written is at the origin, unless there have been several overrides.
+//   - it stays aside only if the origin has another value for it.
 
 import (
 	"bytes"
@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // rescues is the record of a world with one group, whose histories may fork.
@@ -69,9 +70,12 @@ func (r *rescues) applied(w *watcher, entry []byte, past uint64) {
 func (r *rescues) publish() {
 	r.after(r.upTo(200*time.Millisecond), r.publish)
 	p := r.anyMachine().process
-	if r.calm || p == nil || len(p.node.Terms()) == 0 || r.now < p.pausedUntil {
-		return
+	if !r.calm && p != nil && len(p.node.Terms()) > 0 && r.now >= p.pausedUntil {
+		r.send(p)
 	}
+}
+
+func (r *rescues) send(p *process) {
 	w := &write{id: uint64(len(r.writes))}
 	if len(r.writes) > 0 && r.chance(0.3) {
 		if first := r.writes[len(r.writes)-1-r.random.IntN(min(len(r.writes), 20))]; first.acknowledged && first.later == nil && !first.isSecond {
@@ -338,8 +342,7 @@ func (r *rescues) recover() bool {
 		return false
 	}
 	r.calm = true
-	r.run(8 * time.Second) // for the first seat to lead
-	r.await(20*time.Second, func() string { return r.unwhole(r.now - time.Second) })
+	r.awaitWhole()
 	return true
 }
 
@@ -398,6 +401,57 @@ func (w *world) disasters() {
 		r.checkRows(r.leader(0), kept)
 		r.run(time.Second)
 	}
+}
+
+// newerByOnePublish restores the origin from a backup that lacks one publish, and then puts a follower back
+// on its newer folder. That has the publish, and has not recorded that it was committed.
+func newerByOnePublish(t *testing.T, othersRestart bool) {
+	w := newWorld(*from, 3, 1)
+	r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+	w.rescues, w.calm = r, true
+	if err := w.play(func() {
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.await(5*time.Second, func() string { return w.unwhole(time.Second) })
+		backups, follower := map[*machine]*disk.Memory{}, w.machines[2]
+		for _, m := range w.machines {
+			backups[m] = m.folder.Clone()
+		}
+		r.send(w.leader(0).process)
+		w.run(10 * time.Millisecond)
+		r.changeDisks(backups)
+		r.awaitWhole()
+		if othersRestart {
+			follower.keepDown()
+			w.machines[0].stop(0)
+			w.machines[1].stop(0)
+			follower.held = 0
+		}
+		r.changeDisks(map[*machine]*disk.Memory{follower: r.shelves[follower][0]})
+		if !r.writes[0].owed {
+			w.violate("the story did not unfold")
+		}
+		r.awaitWhole()
+		r.checkRows(w.leader(0), r.merge())
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func (r *rescues) awaitWhole() {
+	r.run(8 * time.Second) // for the first seat to lead
+	r.await(20*time.Second, func() string { return r.unwhole(r.now - time.Second) })
+}
+
+func TestAFolderThatIsNewerByOnePublishKeepsIt(t *testing.T) { newerByOnePublish(t, false) }
+
+// The other two have forgotten that the follower's id was ever on another folder, so its last entry looks like a deposed leader's.
+func TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted(t *testing.T) {
+	if knownbug.StillFails(t, "was acknowledged and on a disk, and is gone") {
+		return
+	}
+	newerByOnePublish(t, true)
 }
 
 func TestRestoresAndOverrides(t *testing.T) {
