@@ -67,6 +67,9 @@ func TestAWorkingGroupOverrulesAMemberThatWentOnAloneBehindACut(t *testing.T) {
 		if lone.process.node.Override(lone.process.clock(), 0) == "" {
 			w.violate("the override did nothing: %s", w.excuses(0))
 		}
+		if w.run(2 * time.Second); !lone.process.status(0).Leading || len(lone.process.node.Terms()) > 0 {
+			w.violate("the lone member does not lead itself, or draws trainers away from the others: %s", w.excuses(0))
+		}
 		w.await(10*time.Second, func() string {
 			if w.counts["giving up this node's member of the group"] == 0 {
 				return "nobody has given way: " + w.excuses(0)

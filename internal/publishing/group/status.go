@@ -64,11 +64,12 @@ func (n *Node) Status(now time.Duration) []Status {
 	return all
 }
 
-// Terms returns the term of each group that this node leads.
+// Terms returns the term of each group that this node leads. A lone voter is left out. It can acknowledge
+// nothing, and its term may be higher than that of a leader which can, on the other side of a cut.
 func (n *Node) Terms() map[uint32]uint64 {
 	terms := map[uint32]uint64{}
 	for _, g := range n.groups {
-		if m := g.member; n.err == nil && m != nil && m.leadership != nil {
+		if m := g.member; n.err == nil && m != nil && m.leadership != nil && m.roster.voters() > 1 {
 			terms[uint32(g.number)] = m.leadership.term
 		}
 	}
