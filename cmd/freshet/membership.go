@@ -46,6 +46,7 @@ type overrideCommand struct {
 
 func (*overrideCommand) Help() string {
 	return "This is the last resort: if the absent nodes or their disks can come back, wait for them instead. " +
+		"A disk that comes back later brings back its rows, apart from those that have been published since. " +
 		"Every row of an overridden group gets a new version, and the regions go forward to what the origin has left. Restart the trainers afterwards."
 }
 
