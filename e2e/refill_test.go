@@ -38,7 +38,7 @@ func (c cluster) corrupt(host *local.Process) {
 // plantLies claims a frontier that is an hour ahead, and a drop, and changes one row in fifty.
 func plantLies(rows *rowset.Set) {
 	rows.Advance(rows.Frontier + 3600*row.PerSecond)
-	rows.Table(row.NewTable("tower", row.FP32, 0)).Dropped = rows.Frontier
+	rows.Table(row.NewTable("tower", row.FP32, 0)).SetDropped(rows.Frontier)
 	count := 0
 	for _, table := range rows.Tables() {
 		for slot := range table.Scan(row.Range{}.Keys()) {

@@ -38,7 +38,7 @@ func roundedSession(t *testing.T, edit func(*wire.Subscribe)) float64 {
 			value := grid.Grid{Step: 0x1p-9}.Pack(nil, row.FP16, uint64(i), weights[i*dimension:][:dimension])
 			p.from.Merge(p.from.Rows.Table(table), row.Row{Key: table.Key(uint64(i)), Version: version, Value: value}, Arrival{})
 		}
-		p.from.Rows.Frontier = version
+		p.from.Rows.Advance(version)
 		for !sender.Idle() {
 			messages := sender.Next(0, Pace{Bytes: 64 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil)
 			if progress := sender.Progress(0, true); progress != nil {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"iter"
+	"math/bits"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
@@ -24,6 +25,12 @@ type lack struct {
 	// counted is where the backlog counts the row's floor.
 	counted     frontier.Counter
 	heldDeleted bool
+	// parity is that of floor and counted, from when the entry was added. It fills what would be padding.
+	parity uint8
+}
+
+func (l *lack) currentParity() uint8 {
+	return uint8(bits.OnesCount64(uint64(l.floor)^uint64(l.counted)) % 2)
 }
 
 // backlog is the rows that a receiver lacks. It alone decides how far the
@@ -55,6 +62,32 @@ func (b *backlog) mapOf(ref priority.Ref) *ticketMap {
 }
 
 func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
+
+// checked returns a copy of an entry. If a bit of its floor has flipped, that is zero.
+func (b *backlog) checked(ticket priority.Ticket) lack {
+	entry := *b.at(ticket)
+	if entry.parity != entry.currentParity() {
+		entry.floor = 0
+	}
+	return entry
+}
+
+// recountFloors makes damaged floors again from the entries. It takes one pass over the whole backlog.
+func (b *backlog) recountFloors() {
+	b.floors = frontier.Floors{}
+	for ticket := range b.tickets.end() {
+		if b.tickets.isTaken(ticket) {
+			b.put(ticket, b.checked(ticket))
+		}
+	}
+}
+
+// put stores an entry, and counts its floor.
+func (b *backlog) put(ticket priority.Ticket, entry lack) {
+	entry.counted = b.floors.Add(entry.floor)
+	entry.parity = entry.currentParity()
+	*b.at(ticket) = entry
+}
 
 // find returns priority.NoTicket for a row that is not waiting.
 func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
@@ -101,7 +134,7 @@ func (b *backlog) has(ticket priority.Ticket) bool {
 func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 	return func(yield func(priority.Ticket, lack) bool) {
 		for ticket := first; ticket < b.tickets.end(); ticket++ {
-			if b.has(ticket) && !yield(ticket, *b.at(ticket)) {
+			if b.has(ticket) && !yield(ticket, b.checked(ticket)) {
 				return
 			}
 		}
@@ -110,8 +143,7 @@ func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 
 func (b *backlog) add(entry lack) priority.Ticket {
 	ticket := b.tickets.take()
-	entry.counted = b.floors.Add(entry.floor)
-	*b.at(ticket) = entry
+	b.put(ticket, entry)
 	for int(entry.ref.Table) >= len(b.byTable) {
 		b.byTable = append(b.byTable, nil)
 	}
@@ -136,6 +168,9 @@ func (b *backlog) remove(ticket priority.Ticket) {
 		b.orphans--
 	} else {
 		b.mapOf(entry.ref).remove(entry.ref.Slot)
+	}
+	if entry.parity != entry.currentParity() {
+		b.floors.MarkDamaged()
 	}
 	b.floors.Remove(entry.counted)
 	if b.importances.Get(uint32(ticket)) != 0 {

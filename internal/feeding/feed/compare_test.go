@@ -58,7 +58,8 @@ func TestATombstoneBelowTheHorizonHidesNoLaterRow(t *testing.T) {
 	// saw it created at 2 and deleted at 3. The receiver stopped at 2.
 	p.from.Merge(p.from.Rows.Table(deltaTable), row.Row{Key: key, Version: 1}, Arrival{})
 	p.train(p.to, 0, 2, 0.1)
-	p.from.Rows.Horizon, p.to.Rows.Frontier = 3, 2
+	p.from.Rows.RaiseHorizon(3)
+	p.to.Rows.Advance(2)
 	p.session(3)
 	if held := p.to.Rows.Get(p.to.Rows.Table(deltaTable), key); !held.Deleted() {
 		t.Errorf("the receiver still has the row, at version %d", held.Version)

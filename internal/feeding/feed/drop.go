@@ -23,7 +23,7 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 		}
 	}
 	p.Changed += max(table.Bytes(), 1) // so that a checkpoint frees the disk too
-	table.Dropped = version
+	table.SetDropped(version)
 	if table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)
 	}
@@ -66,8 +66,8 @@ func (f *Feed) forgetUpTo(table *rowset.Table, version row.Version) {
 
 func (p *Partition) drops() (drops []*wire.Drop) {
 	for _, table := range p.Rows.Tables() {
-		if table.Dropped != 0 {
-			drops = append(drops, &wire.Drop{Table: uint64(table.ID()), Version: uint64(table.Dropped)})
+		if dropped := p.Rows.DroppedAt(table); dropped != 0 {
+			drops = append(drops, &wire.Drop{Table: uint64(table.ID()), Version: uint64(dropped)})
 		}
 	}
 	return drops

@@ -103,7 +103,7 @@ func (f *Feed) continueImitating(now time.Duration, left *work) {
 	}
 	theirs := &f.imitated.backlog
 	for ticket := range f.walks.imitating.tickets(theirs, left) {
-		entry := *theirs.at(ticket)
+		entry := theirs.checked(ticket)
 		if theirs.isOrphan(ticket) || entry.floor < f.caughtUpTo {
 			continue
 		}

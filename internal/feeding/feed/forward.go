@@ -95,7 +95,7 @@ func (s *Sender) stopForwarding(now time.Duration) {
 
 // recordBlock believes that the receiver lacks a block's rows.
 func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
-	floor := max(block.floor, f.claimed)
+	floor := max(block.floor.Version(), f.claimed)
 	for _, key := range block.keys {
 		slot, present := block.table.Find(key)
 		if !present {
@@ -165,7 +165,7 @@ func (s *Sender) HandleReceipt(now time.Duration, receipt *wire.Receipt) error {
 func (s *Sender) frontier() row.Version {
 	log, frontier := &s.feed.partition.log, s.feed.Frontier()
 	if s.forwarding == forwarding && s.cursor.unacknowledged < log.end() {
-		frontier = min(frontier, log.at(s.cursor.unacknowledged).floor)
+		frontier = min(frontier, log.at(s.cursor.unacknowledged).floor.Version())
 	}
 	return frontier
 }

@@ -85,6 +85,9 @@ func (r *Receiver) ConflictsWith(other *Receiver) bool {
 
 // Handle applies a message from the sender, and returns the reply, if any.
 func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differences, error) {
+	if !claimsIntact(message) {
+		return nil, errDamagedClaim
+	}
 	if start := message.GetStart(); start != nil || r.state == Opening {
 		return nil, r.start(start)
 	}
@@ -233,10 +236,10 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	// sessions that leave this copy need begin again only once.
 	if rows := r.partition.Rows; to >= max(r.horizon, r.partition.restampedTo) && to > rows.Frontier {
 		if rows.Frontier < r.horizon {
-			rows.Horizon = r.horizon
+			rows.RaiseHorizon(r.horizon)
 		}
 		rows.Advance(to)
-		rows.Restamped = max(rows.Restamped, r.restamped)
+		rows.RaiseRestamped(r.restamped)
 	}
 	// "Not found" is answered with the frontier. While that is held back, the copy has the sender's rows but not all of its answers.
 	r.Restored = progress.Restored && r.partition.Rows.Frontier >= to

@@ -40,8 +40,8 @@ func (p *Partition) Replay(encoded []byte, decoder *coding.Decoder) error {
 		}
 	}
 	rows.Advance(max(rows.Frontier, row.Version(batch.Frontier)))
-	rows.Horizon = max(rows.Horizon, row.Version(batch.Horizon))
-	rows.Restamped = max(rows.Restamped, row.Version(batch.Restamped))
+	rows.RaiseHorizon(row.Version(batch.Horizon))
+	rows.RaiseRestamped(row.Version(batch.Restamped))
 	return nil
 }
 

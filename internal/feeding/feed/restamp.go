@@ -18,7 +18,8 @@ func (p *Partition) Restamp(version row.Version) {
 		p.Changed += table.Bytes()
 	}
 	p.Rows.Advance(version)
-	p.Rows.Horizon, p.Rows.Restamped = version, version
+	p.Rows.RaiseHorizon(version)
+	p.Rows.RaiseRestamped(version)
 	// A mark made since the loss says that nothing newer than what is left had been published, which is false.
 	p.Timeline.Clear()
 }

@@ -95,6 +95,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	} else {
 		f.sender.becomeComparing()
 	}
+	start.Checksum = sumOfStart(start)
 	if f.delta && request.KnowsAbbreviations {
 		f.sender.numbers = tableNumbers{}
 	}
@@ -268,6 +269,7 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 			break // later marks would prove no more to this ping
 		}
 	}
+	progress.Checksum = sumOfProgress(progress)
 	return progress
 }
 

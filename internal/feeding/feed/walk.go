@@ -87,6 +87,9 @@ func (p *Partition) Step(now time.Duration) {
 	left := p.step
 	p.continueReleasing(&left)
 	for _, f := range p.feeds {
+		if f.backlog.floors.Damaged() {
+			f.backlog.recountFloors()
+		}
 		f.continueShedding(&left)
 	}
 	for _, f := range p.feeds {

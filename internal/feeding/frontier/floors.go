@@ -12,12 +12,17 @@ import (
 //
 // Rows that changed together share a floor, so the heap sees one entry for
 // each publish, not for each row. The zero value is empty.
+//
+// A flipped bit must not let the frontier pass a row. So each version and each count is kept twice.
+// Once two counts have differed the floors are Damaged: they allow no frontier, and must be made again.
 type Floors struct {
 	// counters has exactly the versions in lowest. A count may be zero.
-	counters map[row.Version]Counter
+	counters map[row.Version][2]Counter
 	lowest   floorHeap
-	counts   []uint32 // by counter
-	unused   []Counter
+	// counts and countCopies are by counter.
+	counts, countCopies []uint32
+	damaged             bool
+	unused              []Counter
 	// empty is how many of the floors in lowest have a count of zero.
 	empty int
 	// last spares the rows of one publish a look in the map. It is good while its count is not zero.
@@ -28,47 +33,82 @@ type Floors struct {
 type Counter uint32
 
 type floor struct {
-	version row.Version
-	counter Counter
+	version              Floor
+	counter, counterCopy Counter
+}
+
+// Floor is a version that is kept twice, and read as the lower of the two.
+// A floor that is too low only holds a frontier back until its row has been sent.
+type Floor [2]row.Version
+
+// NewFloor returns the floor at a version.
+func NewFloor(version row.Version) Floor { return Floor{version, version} }
+
+// Version returns the floor's version, or a lower one if a bit has flipped.
+func (f Floor) Version() row.Version { return min(f[0], f[1]) }
+
+// Damaged reports whether a bit has been found flipped.
+func (f *Floors) Damaged() bool { return f.damaged }
+
+// MarkDamaged says that a row's own record of its floor or its counter has failed a check.
+func (f *Floors) MarkDamaged() { f.damaged = true }
+
+// isEmpty reports whether it is certain that no row is at a floor.
+func (f *Floors) isEmpty(at floor) bool {
+	if at.counter != at.counterCopy || f.counts[at.counter] != f.countCopies[at.counter] {
+		f.damaged = true
+	}
+	return !f.damaged && f.counts[at.counter] == 0
 }
 
 // Add counts one more row at a floor.
 func (f *Floors) Add(version row.Version) Counter {
-	if len(f.lowest) == 0 || f.last.version != version || f.counts[f.last.counter] == 0 {
-		f.last = floor{version, f.counterOf(version)}
+	if len(f.lowest) == 0 || f.last.version != NewFloor(version) || f.isEmpty(f.last) {
+		f.last = f.floorAt(version)
 	}
-	if f.counts[f.last.counter] == 0 {
+	if f.damaged {
+		return 0
+	}
+	if f.isEmpty(f.last) {
 		f.empty--
 	}
 	f.counts[f.last.counter]++
+	f.countCopies[f.last.counterCopy]++
 	return f.last.counter
 }
 
-func (f *Floors) counterOf(version row.Version) Counter {
-	if counter, known := f.counters[version]; known {
-		return counter
+func (f *Floors) floorAt(version row.Version) floor {
+	if counters, known := f.counters[version]; known {
+		return floor{NewFloor(version), counters[0], counters[1]}
 	}
 	if f.counters == nil {
-		f.counters = map[row.Version]Counter{}
+		f.counters = map[row.Version][2]Counter{}
 	}
 	if len(f.unused) == 0 {
 		f.unused, f.counts = append(f.unused, Counter(len(f.counts))), append(f.counts, 0)
+		f.countCopies = append(f.countCopies, 0)
 	}
 	counter := f.unused[len(f.unused)-1]
-	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], counter
-	heap.Push(&f.lowest, floor{version, counter})
+	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], [2]Counter{counter, counter}
+	added := floor{NewFloor(version), counter, counter}
+	f.damaged = !f.isEmpty(added)
+	heap.Push(&f.lowest, added)
 	f.empty++
-	return counter
+	return added
 }
 
 // Remove undoes the Add that returned a counter.
 func (f *Floors) Remove(counter Counter) {
+	if f.damaged {
+		return
+	}
 	f.counts[counter]--
-	if f.counts[counter] > 0 {
+	f.countCopies[counter]--
+	if !f.isEmpty(floor{counter: counter, counterCopy: counter}) {
 		return
 	}
 	f.empty++
-	for len(f.lowest) > 0 && f.counts[f.lowest[0].counter] == 0 {
+	for len(f.lowest) > 0 && f.isEmpty(f.lowest[0]) {
 		f.free(heap.Pop(&f.lowest).(floor))
 	}
 	// One row that waits for long keeps every later floor from the top of the heap.
@@ -81,7 +121,7 @@ func (f *Floors) Remove(counter Counter) {
 func (f *Floors) freeAllEmpty() {
 	kept := f.lowest[:0]
 	for _, next := range f.lowest {
-		if f.counts[next.counter] == 0 {
+		if f.isEmpty(next) {
 			f.free(next)
 		} else {
 			kept = append(kept, next)
@@ -93,17 +133,21 @@ func (f *Floors) freeAllEmpty() {
 
 // free follows the removal of an empty floor from the heap.
 func (f *Floors) free(gone floor) {
-	delete(f.counters, gone.version)
+	delete(f.counters, gone.version[0])
+	delete(f.counters, gone.version[1])
 	f.unused = append(f.unused, gone.counter)
 	f.empty--
 }
 
 // Lowest returns the lowest floor, or limit if that is lower.
 func (f *Floors) Lowest(limit row.Version) row.Version {
+	if f.damaged {
+		return 0
+	}
 	if len(f.lowest) == 0 {
 		return limit
 	}
-	return min(f.lowest[0].version, limit)
+	return min(f.lowest[0].version.Version(), limit)
 }
 
 // Len returns how many floors are remembered.
@@ -113,7 +157,7 @@ func (f *Floors) Len() int { return len(f.lowest) }
 func (f *Floors) Below(limit row.Version) int { return f.below(limit, 0) }
 
 func (f *Floors) below(limit row.Version, at int) int {
-	if at >= len(f.lowest) || f.lowest[at].version >= limit {
+	if at >= len(f.lowest) || f.lowest[at].version.Version() >= limit {
 		return 0
 	}
 	return int(f.counts[f.lowest[at].counter]) + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
@@ -122,7 +166,7 @@ func (f *Floors) below(limit row.Version, at int) int {
 type floorHeap []floor
 
 func (h floorHeap) Len() int           { return len(h) }
-func (h floorHeap) Less(i, j int) bool { return h[i].version < h[j].version }
+func (h floorHeap) Less(i, j int) bool { return h[i].version.Version() < h[j].version.Version() }
 func (h floorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *floorHeap) Push(v any)        { *h = append(*h, v.(floor)) }
 

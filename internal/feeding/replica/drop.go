@@ -5,7 +5,7 @@ import "github.com/larkfeed/freshet/internal/model/row"
 // DropTable passes a drop on by ending the copy's sessions: each new one begins with it.
 func (c *Copy) DropTable(id row.Table, version row.Version) {
 	table := c.Partition.Rows.Table(id)
-	if version <= table.Dropped {
+	if version <= c.Partition.Rows.DroppedAt(table) {
 		return
 	}
 	if table.Len() > 0 {

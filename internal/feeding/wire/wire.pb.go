@@ -1694,8 +1694,10 @@ type Start struct {
 	// The version that the last override gave to every row, or zero.
 	Restamped uint64 `protobuf:"varint,50,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	// The sender will not compare until the receiver's last Check. It then lists its tables too.
-	AwaitsChecks  bool         `protobuf:"varint,51,opt,name=awaits_checks,json=awaitsChecks,proto3" json:"awaits_checks,omitempty"`
-	Sizes         []*TableSize `protobuf:"bytes,52,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	AwaitsChecks bool         `protobuf:"varint,51,opt,name=awaits_checks,json=awaitsChecks,proto3" json:"awaits_checks,omitempty"`
+	Sizes        []*TableSize `protobuf:"bytes,52,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	// Of the frontier, the horizon, restamped and the drops, or zero for none.
+	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,6 +1779,13 @@ func (x *Start) GetSizes() []*TableSize {
 		return x.Sizes
 	}
 	return nil
+}
+
+func (x *Start) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type TableSize struct {
@@ -2682,8 +2691,10 @@ type Gone struct {
 	Table          uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Keys           []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	SenderFrontier uint64                 `protobuf:"varint,3,opt,name=sender_frontier,json=senderFrontier,proto3" json:"sender_frontier,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the other fields, or zero for none.
+	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gone) Reset() {
@@ -2737,6 +2748,13 @@ func (x *Gone) GetSenderFrontier() uint64 {
 	return 0
 }
 
+func (x *Gone) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Progress says that a receiver that held every change up to `from`, and has
 // applied all that came before this message, holds every change up to from+advance.
 type Progress struct {
@@ -2753,6 +2771,8 @@ type Progress struct {
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The same, at a moment when the sender held all that it may ever have fed.
 	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Of the fields above, or zero for none.
+	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
 	Doubts        []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2836,6 +2856,13 @@ func (x *Progress) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Progress) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 func (x *Progress) GetDoubts() []*Claim {
@@ -3466,7 +3493,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
-	"\x05Hurry\"\xfe\x01\n" +
+	"\x05Hurry\"\x9a\x02\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
@@ -3474,7 +3501,8 @@ const file_wire_proto_rawDesc = "" +
 	"\rwants_history\x18\x04 \x01(\bR\fwantsHistory\x12\x1c\n" +
 	"\trestamped\x182 \x01(\x04R\trestamped\x12#\n" +
 	"\rawaits_checks\x183 \x01(\bR\fawaitsChecks\x12-\n" +
-	"\x05sizes\x184 \x03(\v2\x17.freshet.wire.TableSizeR\x05sizes\"K\n" +
+	"\x05sizes\x184 \x03(\v2\x17.freshet.wire.TableSizeR\x05sizes\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"K\n" +
 	"\tTableSize\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
@@ -3537,11 +3565,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12&\n" +
-	"\x04mend\x18\b \x01(\v2\x12.freshet.wire.MendR\x04mend\"Y\n" +
+	"\x04mend\x18\b \x01(\v2\x12.freshet.wire.MendR\x04mend\"u\n" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
-	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\"\x87\x02\n" +
+	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa3\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3550,7 +3579,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\x05 \x03(\x04R\n" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
-	"\brestored\x18\a \x01(\bR\brestored\x12,\n" +
+	"\brestored\x18\a \x01(\bR\brestored\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
 	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubtsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"~\n" +
 	"\x05Reads\x12\x14\n" +

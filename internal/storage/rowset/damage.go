@@ -51,8 +51,11 @@ func (d *damage) note(table *Table, slot store.Slot) {
 	d.found.Store(true)
 }
 
-// Damaged reports whether a row has failed a check, or the set's own versions are out of order.
+// Damaged reports whether a row has failed a check, or the set's own versions have, or are out of order.
 func (s *Set) Damaged() bool {
+	if s.Frontier^s.Horizon^s.Restamped != s.parity {
+		return true
+	}
 	return s.damage.found.Load() || s.Frontier > s.Ceiling() || s.Horizon > s.Frontier || s.Restamped > s.Horizon
 }
 
@@ -96,6 +99,7 @@ func (s *Set) ContinueSearch() {
 // claims to hold every change up to any version: it is like one part way through its first load.
 func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
 	for _, table := range s.tables {
+		table.SetDropped(s.DroppedAt(table)) // if that is too low, the next session tells of the drop again
 		slots := s.damage.slots[table]
 		if len(slots) == 0 {
 			continue
@@ -107,6 +111,6 @@ func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
 		rows += len(slots)
 	}
 	s.damage = damage{discards: s.damage.discards + 1}
-	s.Frontier, s.Horizon, s.Restamped = 0, 0, 0
+	s.Frontier, s.Horizon, s.Restamped, s.parity = 0, 0, 0, 0
 	return rows
 }

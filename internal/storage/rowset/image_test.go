@@ -12,7 +12,8 @@ import (
 func sample(t testing.TB, rows int) []byte {
 	set := New()
 	defer set.Close()
-	set.Frontier, set.Horizon = 9, 3
+	set.setClaim(&set.Frontier, 9)
+	set.RaiseHorizon(3)
 	set.RaiseCeiling(row.Version(9 + rows))
 	items, layers := set.Table(row.NewTable("items", row.FP16, 4)), set.Table(row.NewTable("layers", row.FP32, 0))
 	for id := range uint64(rows) {
@@ -23,7 +24,7 @@ func sample(t testing.TB, rows int) []byte {
 		items.Set(items.Insert(items.ID().Key(id)), row.Version(4+id), value)
 	}
 	layers.Set(layers.Insert(1), 5, []byte("twelve bytes"))
-	set.Table(row.NewTable("shops", row.BF16, 1)).Dropped = 7
+	set.Table(row.NewTable("shops", row.BF16, 1)).SetDropped(7)
 	return save(t, set)
 }
 
@@ -91,7 +92,7 @@ func TestADropInTheMiddleOfASaveIsWhole(t *testing.T) {
 	items := set.Tables()[0]
 	if _, err := set.Save(writerFunc(func(p []byte) (int, error) {
 		if snapshot.Len() > 4*runBytes && items.Dropped == 0 {
-			items.Dropped = dropped
+			items.SetDropped(dropped)
 			items.RemoveUpTo(dropped)
 		}
 		return snapshot.Write(p)
@@ -124,7 +125,7 @@ func TestAnEmptyTableIsShedOnlyIfAReceiverMayHavePlantedIt(t *testing.T) {
 	defer set.Close()
 	emptied, dropped := row.NewTable("emptied", row.FP32, 4), row.NewTable("dropped", row.FP32, 4)
 	set.Table(emptied)
-	set.Table(dropped).Dropped = 7
+	set.Table(dropped).SetDropped(7)
 	set.Table(row.NewTable("planted", row.FP32, 4)).Unrecorded = true
 	filled := set.Table(row.NewTable("unrecorded, but not empty", row.FP32, 4))
 	filled.Unrecorded = true

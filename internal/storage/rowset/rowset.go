@@ -18,6 +18,9 @@ type Set struct {
 	Horizon row.Version
 	// Restamped is the version that the last override gave to every row, or zero.
 	Restamped row.Version
+	// parity is the XOR of those three, so they must be changed only by Advance, RaiseHorizon and RaiseRestamped.
+	// Each of these changes it by the difference, which keeps a flipped bit in view.
+	parity row.Version
 	// ceiling is kept twice. If a flipped bit raised it, the set would seem to hold
 	// versions that the origin never issued, and its senders would stop feeding it.
 	ceiling, ceilingCopy row.Version
@@ -36,7 +39,8 @@ type Table struct {
 	Number uint32
 	// Dropped is the last version at which all its rows were deleted, or zero. It stands
 	// for a tombstone of every key. Invariant: each row of the table is newer.
-	Dropped row.Version
+	// Change it with SetDropped, and go by Set.DroppedAt, which holds it to its copy.
+	Dropped, droppedCopy row.Version
 	// Unrecorded says that the origin knows no such table, so that an image may leave it out while it is empty.
 	// Any other is kept. A sender compares only its own tables, and a receiver may still have the rows that were deleted.
 	Unrecorded bool
@@ -66,7 +70,7 @@ func (s *Set) Tables() []*Table { return s.tables }
 func (s *Set) Get(table *Table, key row.Key) row.Row {
 	found := row.Row{Key: key}
 	if table != nil {
-		found.Version = table.Dropped
+		found.Version = s.DroppedAt(table)
 		if slot, present := table.Find(key); present {
 			found = s.Read(table, slot)
 		} else {
@@ -80,8 +84,32 @@ func (s *Set) Get(table *Table, key row.Key) row.Row {
 
 // Advance moves the frontier up to a version that has come from upstream.
 func (s *Set) Advance(frontier row.Version) {
-	s.Frontier = frontier
+	s.setClaim(&s.Frontier, frontier)
 	s.RaiseCeiling(frontier)
+}
+
+// RaiseHorizon moves the horizon up to a version, unless it is there already.
+func (s *Set) RaiseHorizon(version row.Version) { s.setClaim(&s.Horizon, max(s.Horizon, version)) }
+
+// RaiseRestamped notes the version of an override, unless a later one is known.
+func (s *Set) RaiseRestamped(version row.Version) {
+	s.setClaim(&s.Restamped, max(s.Restamped, version))
+}
+
+func (s *Set) setClaim(claim *row.Version, version row.Version) {
+	s.parity ^= *claim ^ version
+	*claim = version
+}
+
+// SetDropped notes that all the table's rows were deleted at a version. It removes none.
+func (t *Table) SetDropped(version row.Version) { t.Dropped, t.droppedCopy = version, version }
+
+// DroppedAt returns a table's Dropped. If a bit of that has flipped, the set is Damaged from then on.
+func (s *Set) DroppedAt(table *Table) row.Version {
+	if table.Dropped != table.droppedCopy {
+		s.damage.found.Store(true)
+	}
+	return min(table.Dropped, table.droppedCopy)
 }
 
 // Ceiling returns the highest version that has come from upstream. No row is newer.

@@ -32,5 +32,6 @@ func merge(into, from *rowset.Set, id row.Table) {
 		}
 	}
 	into.Advance(max(into.Frontier, from.Frontier))
-	into.Horizon, ours.Dropped = max(into.Horizon, from.Horizon), max(ours.Dropped, theirs.Dropped)
+	into.RaiseHorizon(from.Horizon)
+	ours.SetDropped(max(ours.Dropped, theirs.Dropped))
 }

@@ -17,7 +17,7 @@ var table = row.NewTable("items", row.FP16, 2)
 func copyOf(random *rand.Rand, changes []row.Row, newest map[row.Key]row.Row) *rowset.Set {
 	set := rowset.New()
 	set.Advance(row.Version(random.IntN(len(changes))))
-	set.Horizon = row.Version(random.IntN(int(set.Frontier) + 1))
+	set.RaiseHorizon(row.Version(random.IntN(int(set.Frontier) + 1)))
 	held := map[row.Key]row.Row{}
 	for _, change := range changes {
 		if change.Version <= set.Frontier || random.IntN(3) == 0 {

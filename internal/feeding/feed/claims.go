@@ -1,0 +1,70 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Some messages carry no rows, but make a receiver ignore or delete rows, or believe itself fresh. They wait
+// in buffers at both ends, where TLS does not cover them. So they have a checksum, as a block of rows has.
+
+var errDamagedClaim = errors.New("a message fails its checksum: check the memory of both machines")
+
+// claimsIntact reports false if a message has such a checksum, and fails it.
+func claimsIntact(message *wire.Message) bool {
+	switch body := message.Body.(type) {
+	case *wire.Message_Start:
+		return body.Start.GetChecksum() == 0 || body.Start.Checksum == sumOfStart(body.Start)
+	case *wire.Message_Gone:
+		return body.Gone.GetChecksum() == 0 || body.Gone.Checksum == sumOfGone(body.Gone)
+	case *wire.Message_Progress:
+		return body.Progress.GetChecksum() == 0 || body.Progress.Checksum == sumOfProgress(body.Progress)
+	}
+	return true
+}
+
+func sumOfStart(start *wire.Start) uint32 {
+	sum := wordSum(0).add(start.Frontier, start.Horizon, start.Restamped)
+	for _, drop := range start.Drops {
+		sum = sum.add(drop.Table, drop.Version)
+	}
+	return sum.finish()
+}
+
+func sumOfGone(gone *wire.Gone) uint32 {
+	return wordSum(0).add(gone.Table, gone.SenderFrontier).add(gone.Keys...).finish()
+}
+
+func sumOfProgress(progress *wire.Progress) uint32 {
+	sum := wordSum(0).add(progress.From, progress.Advance, progress.Covers).add(progress.MarkAgesMs...)
+	for _, version := range progress.MarkVersions {
+		sum = sum.add(uint64(version))
+	}
+	if progress.Drained {
+		sum = sum.add(1)
+	}
+	if progress.Restored {
+		sum = sum.add(2)
+	}
+	return sum.finish()
+}
+
+// wordSum is a running hash of numbers.
+type wordSum uint64
+
+func (s wordSum) add(words ...uint64) wordSum {
+	var record [16]byte
+	for _, word := range words {
+		binary.LittleEndian.PutUint64(record[0:], uint64(s))
+		binary.LittleEndian.PutUint64(record[8:], word)
+		s = wordSum(xxh3.Hash(record[:]))
+	}
+	return s
+}
+
+// finish never returns zero, which stands for no checksum.
+func (s wordSum) finish() uint32 { return max(uint32(s), 1) }

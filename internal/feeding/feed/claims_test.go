@@ -1,0 +1,75 @@
+package feed
+
+import (
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+func TestAProgressThatFlipsOnItsWayMovesNoFrontier(t *testing.T) {
+	for name, flip := range map[string]func(*wire.Progress){
+		"control":  func(*wire.Progress) {},
+		"advance":  func(p *wire.Progress) { p.Advance ^= 1 << 8 },
+		"version":  func(p *wire.Progress) { p.MarkVersions[0] ^= 4 },
+		"age":      func(p *wire.Progress) { p.MarkAgesMs[0] ^= 4 },
+		"restored": func(p *wire.Progress) { p.Restored = true },
+	} {
+		to := newDeltaPair(t).to
+		receiver, request := to.Subscribe()
+		if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}}); err != nil {
+			t.Fatal(err)
+		}
+		progress := &wire.Progress{From: request.Frontier, Advance: 7, MarkVersions: []int64{7}, MarkAgesMs: []uint64{7}}
+		progress.Checksum = sumOfProgress(progress)
+		flip(progress)
+		_, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
+		if moved := uint64(to.Rows.Frontier) != request.Frontier; moved != (name == "control") || moved != (err == nil) {
+			t.Errorf("%s: the frontier is %d, and the error %v", name, to.Rows.Frontier, err)
+		}
+	}
+}
+
+func TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
+	for name, claim := range map[string]func(*rowset.Set) *row.Version{
+		"frontier":  func(s *rowset.Set) *row.Version { return &s.Frontier },
+		"horizon":   func(s *rowset.Set) *row.Version { return &s.Horizon },
+		"restamped": func(s *rowset.Set) *row.Version { return &s.Restamped },
+		"dropped":   func(s *rowset.Set) *row.Version { return &s.Table(deltaTable).Dropped },
+	} {
+		p := newDeltaPair(t).to
+		p.Rows.Advance(1000)
+		p.Rows.RaiseHorizon(500)
+		*claim(p.Rows) ^= 64
+		p.Merge(p.Rows.Table(deltaTable), row.Row{Key: 1, Version: 1001}, Arrival{})
+		p.Restamp(2000)
+		if !p.Rows.Damaged() {
+			t.Errorf("a flipped %s goes unnoticed", name)
+		}
+		if p.DiscardDamaged(); p.Rows.DroppedAt(p.Rows.Table(deltaTable)) != 0 || p.Rows.Damaged() {
+			t.Errorf("a flipped %s is not repaired", name)
+		}
+	}
+}
+
+func TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers(t *testing.T) {
+	p := newDeltaPair(t).to
+	f := p.NewFeed(Options{})
+	var tickets []priority.Ticket
+	for i := range row.Version(2) {
+		p.Rows.Advance(100 + i)
+		p.Merge(p.Rows.Table(deltaTable), row.Row{Key: row.Key(i), Version: 101 + i}, Arrival{})
+		tickets = append(tickets, priority.Ticket(i))
+	}
+	p.Rows.Advance(200)
+	f.backlog.at(tickets[1]).counted ^= 1 // it now names the floor of the other row
+	f.remove(tickets[1])
+	if got := f.Frontier(); got > 100 {
+		t.Errorf("the frontier is %d, and a row waits at 100", got)
+	}
+	if p.Step(0); f.Frontier() != 100 {
+		t.Errorf("after a step the frontier is %d, and not 100", f.Frontier())
+	}
+}
