@@ -13,6 +13,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 const (
@@ -235,6 +236,12 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 		case l.sent == 0 && err != nil: // the stream itself was refused
 		case l.sent == 0, sequence != 0 && sequence != l.parts[0].sequence:
 			err = errOutOfStep
+		case status.Code(err) == codes.DataLoss:
+			// It was damaged on its way and goes again, unless our own copy is damaged too.
+			if !batch.Intact(l.parts[0].rows) {
+				l.remove(0, nil, errOwnCopyDamaged)
+			}
+			err = errRestart
 		case err != nil:
 			// The part has its refusal. The rest go on a new stream.
 			l.remove(0, nil, publishError(err))

@@ -17,7 +17,10 @@ import (
 // This one will never publish again.
 var ErrFenced = errors.New("another publisher has taken over this writer: stop this trainer")
 
-var errClosed = errors.New("the publisher is closed")
+var (
+	errClosed         = errors.New("the publisher is closed")
+	errOwnCopyDamaged = errors.New("the publisher's copy of the rows was damaged in memory: publish them again, and check this machine's memory")
+)
 
 // Batch is a set of changes to one table, of any size. No id may appear twice.
 type Batch struct {
@@ -108,9 +111,13 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 	pieces := whole.Split(p.origin.shape, batch.PartRows(whole.Table))
 	receipt := &Receipt{rows: whole.Len(), bytes: len(whole.Values), grid: used, pieces: pieces}
 	for _, piece := range pieces {
-		queued := &part{ctx: ctx, rows: piece.ToRows(b.Table), done: make(chan struct{})}
-		receipt.parts = append(receipt.parts, queued)
-		p.lanes[piece.Group].push(queued)
+		receipt.parts = append(receipt.parts, &part{ctx: ctx, rows: piece.ToRows(b.Table), done: make(chan struct{})})
+		if !piece.Matches(whole) {
+			return nil, errOwnCopyDamaged
+		}
+	}
+	for i, piece := range pieces {
+		p.lanes[piece.Group].push(receipt.parts[i])
 	}
 	return receipt, nil
 }

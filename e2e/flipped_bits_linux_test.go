@@ -106,9 +106,6 @@ func groupOfUser(id uint64) int { return int(uint64(usersTable.Key(id)) % 6 % 3)
 
 // The bit flips while the entry waits for its quorum. The leader's log, and both other members, have the right value.
 func TestABitThatFlipsInALeadersEntryIsNotServed(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, trainer := startWithUsers(t)
 	leader := c.leaderOf(groupOfUser(7))
 	followers := slices.DeleteFunc(slices.Clone(c.Origins), func(node *local.Process) bool { return node == leader })
@@ -168,9 +165,6 @@ func (s flippingStream) SendMsg(message any) error {
 
 // The interceptor stands for every buffer between the client's request and the leader's log, none of which TLS covers.
 func TestABitThatFlipsBeforeTheLogIsNotAcknowledged(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	var flipped atomic.Bool
 	flip := grpc.WithChainStreamInterceptor(func(ctx context.Context, d *grpc.StreamDesc, cc *grpc.ClientConn, method string, next grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -189,7 +189,11 @@ type Rows struct {
 	// Empty, or for each of ids a hint from 0 (none) upward of how much it matters.
 	Importance []float32 `protobuf:"fixed32,5,rep,packed,name=importance,proto3" json:"importance,omitempty"`
 	// Marks an import or a first load, which `precision: auto` must not take for the pace of training.
-	Bulk          bool `protobuf:"varint,6,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Bulk bool `protobuf:"varint,6,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// Guards the rows in the buffers that TLS does not cover, or is 0 for none. Take the 64-bit XXH3 of each of
+	// table, ids, values and deletes, with ids and deletes as little-endian words. This is the XXH3 of those four words.
+	// Rows that do not match fail with DATA_LOSS. If your own copy still matches, send the same request again.
+	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +268,13 @@ func (x *Rows) GetBulk() bool {
 		return x.Bulk
 	}
 	return false
+}
+
+func (x *Rows) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type PublishRequest struct {
@@ -779,7 +790,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x94\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb0\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +
@@ -788,7 +799,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\n" +
 	"importance\x18\x05 \x03(\x02R\n" +
 	"importance\x12\x12\n" +
-	"\x04bulk\x18\x06 \x01(\bR\x04bulk\"_\n" +
+	"\x04bulk\x18\x06 \x01(\bR\x04bulk\x12\x1a\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\"_\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"-\n" +

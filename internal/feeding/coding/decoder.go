@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
 	"github.com/larkfeed/freshet/internal/feeding/coding/column"
 	"github.com/larkfeed/freshet/internal/feeding/coding/delta"
@@ -25,7 +27,11 @@ type Decoder struct {
 	firstKeys, lastKeys []row.Key
 	rows, others        []row.Row
 	values              []byte
+	sums                []row.Sum
 }
+
+// Sums returns a checksum for each row of the last Decode. They were made from the same reading of the rows as the block's.
+func (d *Decoder) Sums() []row.Sum { return d.sums }
 
 // Decode returns all of a block's rows or none. They may alias the block but
 // never a base, and are valid until the next call.
@@ -52,8 +58,11 @@ func (d *Decoder) Decode(block []byte, t row.Table, bases Bases) ([]row.Row, err
 		return nil, err
 	}
 	d.checksum = checksum(t)
-	for i := range d.rows {
-		d.checksum.add(&d.rows[i])
+	d.sums = d.sums[:0]
+	for _, r := range d.rows {
+		valueHash := xxh3.Hash(r.Value)
+		d.sums = append(d.sums, row.SumOf(t, r.Key, valueHash).At(r.Version))
+		d.checksum.addHashed(r.Key, r.Version, valueHash)
 	}
 	// A wrong base also throws out the number of bits that are popped.
 	if uint32(d.checksum) != binary.LittleEndian.Uint32(block) || d.stack.Height != 8*rawBytes {

@@ -50,6 +50,8 @@ type Write struct {
 	Importance float32
 	// Position is where the row stands in its publish.
 	Position uint32
+	// Sum, unless zero, is the row's checksum, with no version.
+	Sum row.Sum
 }
 
 // lagging is how long after its last confirmation a member takes itself to be behind.
@@ -75,7 +77,7 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 		}
 		c.Partition.Prefetch(table, keys)
 		for _, write := range rest[:len(keys)] {
-			arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance}
+			arrival := feed.Arrival{Now: now, Born: born, Importance: write.Importance, Sum: write.Sum.At(version)}
 			c.Partition.Merge(table, row.Row{Key: write.Key, Version: version, Value: write.Value}, arrival)
 		}
 		rest = rest[len(keys):]

@@ -7,14 +7,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A block is decoded and checked under the read lock. Its rows then wait in the decoder's buffers for the write lock.
 func TestABitThatFlipsBetweenDecodingAndStoringIsNotServed(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, flip := range map[string]func(*row.Row){
 		"control": func(*row.Row) {},
 		"value":   func(r *row.Row) { r.Value[1] ^= 0x40 },
@@ -44,5 +40,40 @@ func TestABitThatFlipsBetweenDecodingAndStoringIsNotServed(t *testing.T) {
 				t.Errorf("%.4x was published at version %d, and a lookup gets %.4x at %d", published.Value, published.Version, got.Value, got.Version)
 			}
 		})
+	}
+}
+
+func TestABitThatFlipsWhileABlockIsMadeIsNotSent(t *testing.T) {
+	for name, flip := range map[string]func(*row.Row){
+		"control": func(*row.Row) {},
+		"value":   func(r *row.Row) { r.Value[1] ^= 0x40 }, // in the store, since it was checked
+		"version": func(r *row.Row) { r.Version ^= 1 },
+		"key":     func(r *row.Row) { r.Key ^= 1 << 40 },
+	} {
+		p := newDeltaPair(t).to
+		table, key := p.Rows.Table(deltaTable), deltaTable.Key(7)
+		p.Merge(table, row.Row{Key: key, Version: 3, Value: make([]byte, deltaTable.Width())}, Arrival{})
+		sender := p.NewFeed(Options{}).Open(0, &wire.Subscribe{})
+		scratch := &Scratch{changes: []coding.Change{{Row: p.Rows.Get(table, key)}}}
+		flip(&scratch.changes[0].Row)
+		if sender.encode(deltaTable, scratch); p.Rows.Damaged() != (name != "control") {
+			t.Errorf("%s: damaged is %v", name, p.Rows.Damaged())
+		}
+	}
+}
+
+func TestADenseLayersChecksumCoversItsKeyAndVersion(t *testing.T) {
+	for name, flip := range map[string]func(*wire.Piece){
+		"control": func(*wire.Piece) {},
+		"version": func(p *wire.Piece) { p.Version ^= 1 << 60 },
+		"key":     func(p *wire.Piece) { p.Key ^= 1 },
+	} {
+		table := row.NewTable("tower", row.FP32, 0)
+		sent := newTransfer(table, row.Row{Key: 1, Version: 3, Value: []byte{1, 2, 3, 4}}, nil)
+		piece := &wire.Piece{Table: uint64(table), Key: 1, Version: 3, Size: 4, Data: sent.Value, Checksum: sent.checksum}
+		flip(piece)
+		if _, complete, _ := new(assembly).add(piece); complete != (name == "control") {
+			t.Errorf("%s: complete is %v", name, complete)
+		}
 	}
 }

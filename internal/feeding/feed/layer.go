@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -96,9 +94,9 @@ type transfer struct {
 	checksum uint64
 }
 
-// newTransfer takes a layer that has just been checked for damage.
+// newTransfer makes the layer's checksum for the way. The store's must be checked afterwards.
 func newTransfer(table row.Table, layer row.Row, mend *wire.Mend) transfer {
-	return transfer{Row: layer, table: table, mend: mend, checksum: xxh3.Hash(layer.Value)}
+	return transfer{Row: layer, table: table, mend: mend, checksum: uint64(layer.Sum(table))}
 }
 
 // HasLayer reports whether NextPiece has something to send.
@@ -146,8 +144,8 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
 		ref := s.feed.backlog.at(s.feed.layers.first().ticket).ref
-		partition.check(ref)
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
+		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
 	}
 	t := &s.transfers[0]
 	end := min(t.offset+pace.Bytes, len(t.Value))
@@ -192,7 +190,7 @@ func (a *assembly) add(piece *wire.Piece) (layer row.Row, complete bool, err err
 	}
 	layer = row.Row{Key: row.Key(piece.Key), Version: row.Version(piece.Version), Value: *a}
 	*a = nil
-	if xxh3.Hash(layer.Value) != piece.Checksum {
+	if layer.Sum(row.Table(piece.Table)) != row.Sum(piece.Checksum) {
 		return layer, false, errors.New("a dense layer fails its checksum")
 	}
 	return layer, true, nil

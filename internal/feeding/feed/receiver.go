@@ -160,7 +160,7 @@ func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
 	if received.Mend != nil {
 		block = nil // mends are not passed on
 	}
-	r.apply(context, table, rows, received.Mend, block)
+	r.apply(context, table, rows, context.Decoder.Sums(), received.Mend, block)
 	r.applied++
 	return nil
 }
@@ -172,11 +172,12 @@ func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
 	}
 	layer, complete, err := r.layer.add(piece)
 	var rows []row.Row
+	var sums []row.Sum
 	if complete {
-		rows = append(rows, layer)
+		rows, sums = append(rows, layer), append(sums, row.Sum(piece.Checksum))
 		r.layers++
 	}
-	r.apply(context, table, rows, piece.Mend, nil)
+	r.apply(context, table, rows, sums, piece.Mend, nil)
 	r.applied++
 	return err
 }
@@ -190,14 +191,15 @@ func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
 	for i, key := range gone.Keys {
 		rows[i] = row.Row{Key: row.Key(key), Version: row.Version(gone.SenderFrontier)}
 	}
-	r.apply(context, table, rows, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
+	r.apply(context, table, rows, nil, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
 	r.applied++
 	return nil
 }
 
-// apply merges rows. block is what they were decoded from, if it may be forwarded.
-func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, mend *wire.Mend, block *wire.Rows) {
+// apply merges rows, and holds them to their checksums, if they have any. block is what they were decoded from, if it may be forwarded.
+func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, sums []row.Sum, mend *wire.Mend, block *wire.Rows) {
 	p := r.partition
+	ceiling := p.Rows.Ceiling()
 	// Merging hides history: a row's first change since our frontier may be that old.
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
 	arrival.block = p.beginLogging(table, block, len(rows), context.Back)
@@ -216,6 +218,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, m
 	if mend == nil {
 		p.gatherRedo(table, rows, block, p.Changed-changed)
 	}
+	p.Rows.CheckArrived(table, rows, sums, ceiling)
 }
 
 func (r *Receiver) advance(context Context, progress *wire.Progress) error {

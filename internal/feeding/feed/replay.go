@@ -72,9 +72,11 @@ func (r *Receiver) replay(step *wire.RedoStep, decoder *coding.Decoder) error {
 	if err != nil {
 		return err
 	}
+	ceiling := p.Rows.Ceiling()
 	for i, slot := range r.finder.slotsOf(table, rows) {
 		p.replayRow(table, slot, rows[i], row.Version(step.Frontier))
 	}
+	p.Rows.CheckArrived(table, rows, decoder.Sums(), ceiling)
 	return nil
 }
 

@@ -2592,7 +2592,7 @@ type Piece struct {
 	Size    uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Offset  uint32                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data    []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
-	// Of the whole layer. Set on the last piece.
+	// Of the whole layer, with its table, key and version. Set on the last piece.
 	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Mend          *Mend  `protobuf:"bytes,8,opt,name=mend,proto3" json:"mend,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -31,6 +32,8 @@ func asStatus(err error) error {
 		code = codes.OutOfRange
 	case errors.Is(err, ledger.ErrReused):
 		code = codes.AlreadyExists
+	case errors.Is(err, batch.ErrDamaged):
+		code = codes.DataLoss
 	}
 	return status.Error(code, err.Error())
 }

@@ -35,6 +35,9 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	if err == nil {
 		err = cmp.Or(whole.CheckSize(), whole.Check())
 	}
+	if err != nil && !batch.Intact(request.Rows) {
+		return nil, asStatus(batch.ErrDamaged)
+	}
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -48,10 +51,15 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	defer cancel()
 	versions := make([]uint64, whole.Len())
 	var calls errgroup.Group
-	for _, part := range whole.Split(o.shape, batch.MaxRows) { // one part a group, since all carry the same sequence
+	parts := whole.Split(o.shape, batch.MaxRows) // one part a group, since all carry the same sequence
+	rows, intact := sumParts(request.Rows, whole, parts)
+	if !intact {
+		return nil, asStatus(batch.ErrDamaged)
+	}
+	for i, part := range parts {
 		calls.Go(func() error {
 			answer, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
-				Group: uint32(part.Group), Rows: part.ToRows(request.Rows.Table), Stamp: request.Stamp,
+				Group: uint32(part.Group), Rows: rows[i], Stamp: request.Stamp,
 			})
 			if err != nil {
 				return err
@@ -63,4 +71,15 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 		return nil, asStatus(err)
 	}
 	return &freshetv1.PublishResponse{Versions: versions}, nil
+}
+
+// sumParts gives each part a checksum of its own, and only then checks the one that the whole came with.
+func sumParts(received *freshetv1.Rows, whole batch.Batch, parts []batch.Part) (rows []*freshetv1.Rows, intact bool) {
+	for _, part := range parts {
+		rows = append(rows, part.ToRows(received.Table))
+		if !part.Matches(whole) {
+			return nil, false
+		}
+	}
+	return rows, batch.Intact(received)
 }

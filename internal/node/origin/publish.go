@@ -102,6 +102,10 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- published) error {
 	began := clock.Now()
 	entry, err := o.entry(ctx, request)
+	// The entry is sealed by now, so the client's checksum can be let go. Damage also explains any other error.
+	if !batch.Intact(request.Rows) {
+		return batch.ErrDamaged
+	}
 	if err != nil {
 		return invalid(err)
 	}
@@ -167,7 +171,11 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err != nil {
 		return nil, err
 	}
-	return o.withFlags(entry, request.Rows), nil
+	sealed := group.Seal(o.withFlags(entry, request.Rows))
+	if inside, intact := group.Unseal(sealed); !intact || !ledger.Publishes(inside, b) {
+		return nil, asStatus(batch.ErrDamaged)
+	}
+	return sealed, nil
 }
 
 func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, error) {

@@ -1,8 +1,12 @@
 package batch
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -13,9 +17,42 @@ func FromRows(table row.Table, rows *freshetv1.Rows) Batch {
 	return Batch{Table: table, IDs: rows.Ids, Values: rows.Values, Deletes: rows.Deletes, Importance: rows.Importance, Bulk: rows.Bulk}
 }
 
-// ToRows views b as a request's rows, for the table of that name.
+// ErrDamaged says that rows have failed their checksum on the way to the log.
+var ErrDamaged = errors.New("the rows were damaged in memory, here or in the client: send them again")
+
+// Intact reports whether a request's rows pass their checksum, or have none.
+func Intact(rows *freshetv1.Rows) bool {
+	return rows.GetChecksum() == 0 || rows.Checksum == checksum(rows)
+}
+
+func checksum(rows *freshetv1.Rows) uint64 {
+	return hashWords([]uint64{xxh3.HashString(rows.Table), hashWords(rows.Ids), xxh3.Hash(rows.Values), hashWords(rows.Deletes)})
+}
+
+func hashWords(words []uint64) uint64 {
+	encoded := make([]byte, 0, 8*len(words))
+	for _, word := range words {
+		encoded = binary.LittleEndian.AppendUint64(encoded, word)
+	}
+	return xxh3.Hash(encoded)
+}
+
+// Matches reports whether p still has the rows that it was given of the whole batch.
+// Ask once the part's checksum has been made, and before letting go of the whole.
+func (p Part) Matches(whole Batch) bool {
+	for i, place := range p.Rows {
+		if p.ID(i) != whole.ID(place) || !bytes.Equal(p.Value(i), whole.Value(place)) {
+			return false
+		}
+	}
+	return true
+}
+
+// ToRows views b as a request's rows, for the table of that name, and makes their checksum.
 func (b Batch) ToRows(table string) *freshetv1.Rows {
-	return &freshetv1.Rows{Table: table, Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk}
+	rows := &freshetv1.Rows{Table: table, Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk}
+	rows.Checksum = checksum(rows)
+	return rows
 }
 
 // PlaceVersions copies the versions in a leader's answer to p into those of the whole batch.

@@ -22,6 +22,11 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	if m.roster.voters() < 2 {
 		return fmt.Errorf("%w: it has one voter, and a publish needs two disks", ErrBusy)
 	}
+	if !isSealed(entry) {
+		entry = Seal(entry)
+	} else if !isIntact(entry) {
+		return fmt.Errorf("%w: %w", ErrNotLeader, errDamagedEntry) // which has the proposer's client send it again
+	}
 	if !m.nameTerm(now) || m.raft.Propose(entry) != nil {
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
 	}
@@ -35,7 +40,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 // nameTerm reports whether the member leads, and has its term's entry in the log.
 func (m *member) nameTerm(now time.Duration) bool {
 	r := m.leadership
-	if r != nil && !r.named && m.raft.Propose(m.node.options.TermEntry()) == nil {
+	if r != nil && !r.named && m.raft.Propose(Seal(m.node.options.TermEntry())) == nil {
 		r.named = true
 		m.drive(now)
 	}
@@ -88,11 +93,24 @@ func (m *member) apply(message *raftpb.Message) {
 			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 				continue
 			}
-			if result, err := m.machine.Apply(now, e.Data); waiting[i] != nil {
+			if result, err := m.applyEntry(now, e.Data); waiting[i] != nil {
 				waiting[i](result, err)
 			}
 		}
 	}, m.deliverLater(message.Responses))
+}
+
+// applyEntry runs on the machine's lane.
+func (m *member) applyEntry(now time.Duration, data []byte) (uint64, error) {
+	if entry, intact := Unseal(data); intact {
+		result, err := m.machine.Apply(now, entry)
+		// A refusal may be of a bit that flipped meanwhile, and then the other members have not refused.
+		if err == nil || isIntact(data) {
+			return result, err
+		}
+	}
+	m.machine.MarkDamaged()
+	return 0, ErrNotLeader // the entry will be applied after the reload, and a retry is answered then
 }
 
 func (m *member) applyRoster() {

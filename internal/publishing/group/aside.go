@@ -74,7 +74,11 @@ func (m *member) setAside(why string, outvoted bool) {
 		aside := Aside{Group: m.number, Outvoted: outvoted}
 		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {
 			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 {
-				aside.Entries = append(aside.Entries, m.storage.entry(i).Data)
+				entry, intact := Unseal(m.storage.entry(i).Data)
+				if !intact {
+					m.node.fail(errDamagedEntry)
+				}
+				aside.Entries = append(aside.Entries, entry)
 			}
 		}
 		m.node.run(Lane(m.number), func(now time.Duration) error {

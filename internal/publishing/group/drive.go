@@ -41,7 +41,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 			return false
 		}
 	case raftpb.MsgApp:
-		return len(m.node.queued) < maxQueuedWrites
+		return len(m.node.queued) < maxQueuedWrites && !hasDamagedEntry(message)
 	case raftpb.MsgAppResp:
 		// An id must not help to commit its own removal: its copy is about to be given up.
 		// And only a member of another history can acknowledge what this one has not sent.
@@ -128,6 +128,10 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			_ = m.raft.Step(message) // it refuses only if this id has left
 			continue
 		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
+			continue
+		case hasDamagedEntry(message):
+			m.log.Error("found a damaged entry in memory, and will read it from the log again: check this machine's memory")
+			m.storage.evict(len(m.storage.cache))
 			continue
 		case kind == raftpb.MsgHeartbeat:
 			m.nameCommitted(message)

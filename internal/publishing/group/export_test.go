@@ -1,5 +1,12 @@
 package group
 
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
 // These plant bugs, to show that the simulation can fail.
 
 // TrustDisk lets every member count in quorums as soon as it has loaded.
@@ -37,4 +44,31 @@ func (n *Node) PendingVoters(group int) int {
 func (n *Node) Eligible(group int) bool {
 	m := n.groups[group].member
 	return m != nil && m.eligible()
+}
+
+// withFlippedBit returns a damaged copy, since the nodes of a simulation share their memory.
+func withFlippedBit(e *raftpb.Entry, random *rand.Rand) *raftpb.Entry {
+	e = proto.CloneOf(e)
+	if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
+		e.Data[random.IntN(len(e.Data))] ^= 1 << random.IntN(8)
+	}
+	return e
+}
+
+// FlipCachedEntry damages the newest entry that each member has in memory.
+func (n *Node) FlipCachedEntry(random *rand.Rand) {
+	n.eachMember(func(m *member) {
+		if cache := m.storage.cache; len(cache) > 0 {
+			cache[len(cache)-1] = withFlippedBit(cache[len(cache)-1], random)
+		}
+	})
+}
+
+// WithFlippedEntry returns the message with a bit of its first entry flipped, if it has one to append.
+func (m Message) WithFlippedEntry(random *rand.Rand) Message {
+	if m.raft.GetType() == raftpb.MsgApp && len(m.raft.Entries) > 0 {
+		m.raft = proto.CloneOf(m.raft)
+		m.raft.Entries[0] = withFlippedBit(m.raft.Entries[0], random)
+	}
+	return m
 }

@@ -3,6 +3,7 @@ package group_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -134,12 +135,17 @@ type watcher struct {
 	slowLoad, stall time.Duration
 	// termBegun says that a term has begun since it last led.
 	termBegun bool
+	// missedEntry says that its ledger has been told of a damaged entry, and not been loaded since.
+	missedEntry bool
 }
 
 type place struct{ Count, Chain uint64 }
 
 func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 	version, err := w.Ledger.Apply(now, entry)
+	if w.missedEntry && errors.Is(err, group.ErrNotLeader) {
+		return version, err
+	}
 	if len(entry) == 0 || entry[0] == ledger.TermEntry(0)[0] {
 		w.termBegun = true
 	}
@@ -157,8 +163,17 @@ func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 	return version, err
 }
 
+func (w *watcher) MarkDamaged() {
+	w.Ledger.MarkDamaged()
+	w.missedEntry = true
+	w.process.counts["damaged entries met"]++
+}
+
 func (w *watcher) Confirm(asOf time.Duration) {
 	w.Ledger.Confirm(asOf)
+	if w.missedEntry {
+		return // TestALedgerThatMissedAnEntryVouchesForNothing shows that the ledger has ignored it
+	}
 	w.confirmed = w.process.trueTime(asOf)
 	if h := w.history; w.Count < uint64(len(h.steps)) && h.steps[w.Count].at < w.confirmed-time.Microsecond {
 		h.violate("%s vouched for group %d as of %v, without an entry applied at %v", w.process.name, h.group, w.confirmed, h.steps[w.Count].at)
@@ -193,6 +208,7 @@ func (w *watcher) Audit() {
 
 func (w *watcher) Reset(now time.Duration) {
 	w.place, w.damaged = place{}, false
+	w.missedEntry = false
 	w.Ledger.Reset(now)
 }
 
@@ -201,6 +217,7 @@ func (w *watcher) Load(now time.Duration, r io.Reader) error {
 		return err
 	}
 	w.damaged = false
+	w.missedEntry = false
 	if w.process.forgery != 0 {
 		r = w.history.forge(r, w.process.forgery)
 	}

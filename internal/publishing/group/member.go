@@ -124,7 +124,7 @@ func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
 		}
 	}
 	m.unsynced++
-	m.node.write(w, func(now time.Duration, stored []wal.Entry) {
+	m.node.write(forDisk(w), func(now time.Duration, stored []wal.Entry) {
 		m.unsynced--
 		if w != nil {
 			m.storage.append(stored, w.Entries)

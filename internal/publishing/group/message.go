@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -111,7 +112,9 @@ func (m Message) Size() int {
 // Encode returns the message in pieces, so that entries need no copying:
 //
 //	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
-//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data
+//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data | seals
+//
+// In an append, seals has each entry's seal, or zeros. An earlier release sends none, and ignores ours.
 func (m Message) Encode() [][]byte {
 	front := make([]byte, envelopeBytes, 128)
 	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
@@ -130,9 +133,16 @@ func (m Message) Encode() [][]byte {
 		Snapshot: r.Snapshot, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
 	}
 	pieces := make([][]byte, 1, 1+2*len(r.Entries))
+	var seals []byte
 	for _, e := range r.Entries {
+		data := e.Data
+		if r.GetType() == raftpb.MsgApp {
+			var seal []byte
+			seal, data = cutSeal(data)
+			seals = append(append(seals, seal...), make([]byte, sealBytes-len(seal))...)
+		}
 		bare.Entries = append(bare.Entries, &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type})
-		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(e.Data))), e.Data)
+		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
 	}
 	front, err := proto.MarshalOptions{}.MarshalAppend(append(front, 0, 0, 0, 0), bare)
 	if err != nil {
@@ -140,6 +150,9 @@ func (m Message) Encode() [][]byte {
 	}
 	binary.LittleEndian.PutUint32(front[envelopeBytes:], uint32(len(front)-envelopeBytes-4))
 	pieces[0] = front
+	if seals != nil {
+		pieces = append(pieces, seals)
+	}
 	return pieces
 }
 
@@ -183,6 +196,13 @@ func decodeRaft(body []byte) (*raftpb.Message, error) {
 		}
 		if r.GetType() == raftpb.MsgApp && e.GetIndex() != r.GetIndex()+1+uint64(i) {
 			return nil, errors.New("entries are not consecutive")
+		}
+	}
+	if r.GetType() == raftpb.MsgApp && len(body) == sealBytes*len(r.Entries) {
+		for i, e := range r.Entries {
+			if seal := body[sealBytes*i:][:sealBytes]; isSealed(seal) {
+				e.Data = slices.Concat(seal, e.Data)
+			}
 		}
 	}
 	switch r.GetType() {

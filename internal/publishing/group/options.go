@@ -116,6 +116,9 @@ type Machine interface {
 	// Apply takes a committed entry. Its results go to the proposer, and must be
 	// the same on every member.
 	Apply(now time.Duration, entry []byte) (uint64, error)
+	// MarkDamaged says that an entry was damaged, and has not been applied. Until it is
+	// loaded again the machine must apply, confirm and save nothing, and report itself Damaged.
+	MarkDamaged()
 	// Confirm says that all that was committed before asOf has been applied.
 	Confirm(asOf time.Duration)
 	// SetLeading(true) follows all entries of earlier terms, and SetLeading(false) precedes all of later ones.

@@ -33,6 +33,7 @@ func (m *member) reload(now time.Duration) {
 	}, func(time.Duration) {
 		m.node.write(nil, func(time.Duration, []wal.Entry) { // startFrom needs no write to be on its way
 			m.saving, m.reloading = false, false
+			m.storage.evict(len(m.storage.cache)) // the damage may be in an entry
 			if m.group.member == m {
 				m.replayFrom(saved, failure)
 			}

@@ -72,6 +72,9 @@ func (s *storage) entry(i int) *raftpb.Entry {
 	}
 	e := s.entries[i]
 	data, err := s.node.log.Read(e)
+	if err == nil {
+		data, err = fromDisk(e, data)
+	}
 	// Raft would panic at an error. A failed node sends and applies nothing, so
 	// the empty entry goes nowhere.
 	s.node.fail(err)

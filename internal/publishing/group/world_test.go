@@ -29,6 +29,8 @@ type world struct {
 	names    []string
 	// cut counts the faults that block messages from one machine to another.
 	cut map[[2]*machine]int
+	// flips is the chance that a bit flips in a message's entry.
+	flips float64
 	// rough is the chance that a message is lost, and also that it is repeated, or very late.
 	rough           float64
 	checkpointBytes int64
@@ -156,6 +158,11 @@ func (w *world) send(from *machine, node string, message group.Message) {
 		if message, err = group.Decode(bytes.Join(message.Encode(), nil)); err != nil {
 			w.violate("a message does not decode: %v", err)
 		}
+	}
+	if w.flips > 0 && w.chance(w.flips) {
+		// Its seal must survive the wire.
+		message, _ = group.Decode(bytes.Join(message.Encode(), nil))
+		message = message.WithFlippedEntry(w.random)
 	}
 	delay := time.Duration(0)
 	if w.chance(w.rough) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ var headBytes = binary.Size(head{})
 type publish struct {
 	head
 	writer, keys, importance, values []byte
+	// rows is keys, importance and values together.
+	rows []byte
 	// skipUnchanged, bulk and rescue are its Flags.
 	skipUnchanged, bulk, rescue bool
 }
@@ -128,6 +131,26 @@ func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Sh
 	return entry, nil
 }
 
+// Publishes reports whether an entry from PublishEntry, with or without flags, still has just the changes of a batch.
+func Publishes(entry []byte, b batch.Batch) bool {
+	parse := parsePublish
+	if entry[0] == kindFlaggedPublish {
+		parse = parseFlaggedPublish
+	} else if entry[0] != kindPublish {
+		return false
+	}
+	p, err := parse(entry[1:])
+	if err != nil || p.Table != b.Table || int(p.Writes) != len(b.IDs) || int(p.Deletes) != len(b.Deletes) {
+		return false
+	}
+	for i := range b.Len() {
+		if row.Key(binary.LittleEndian.Uint64(p.keys[8*i:])) != b.Table.Key(b.ID(i)) {
+			return false
+		}
+	}
+	return bytes.Equal(p.values, b.Values)
+}
+
 // fingerprintAt is where head.Fingerprint lies in an entry.
 const fingerprintAt = 1 + 4*8
 
@@ -141,6 +164,7 @@ func parsePublish(body []byte) (p publish, err error) {
 		return p, errMalformed
 	}
 	p.writer, body = body[:p.WriterBytes], body[p.WriterBytes:]
+	p.rows = body
 	p.keys, p.importance, p.values = body[:keyBytes], body[keyBytes:][:importanceBytes], body[keyBytes+importanceBytes:]
 	isLayer := p.Table.Dense() && p.Writes == 1 && len(p.values) > 0 && len(p.values) <= row.MaxDenseBytes
 	areRows := (!p.Table.Dense() || p.Writes == 0) && len(p.values) == int(p.Writes)*p.Table.Width()

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -21,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
@@ -43,11 +46,13 @@ type Ledger struct {
 
 	// version is the last one given. versionCopy is the same, unless a bit has flipped in either.
 	version, versionCopy row.Version
-	writers              *writers
-	catalog              atomic.Pointer[catalog.Catalog]
-	logged               atomic.Pointer[placement.Logged]
-	leading              bool
-	history              history.History
+	// missedEntry says that an entry was damaged, and so was not applied.
+	missedEntry atomic.Bool
+	writers     *writers
+	catalog     atomic.Pointer[catalog.Catalog]
+	logged      atomic.Pointer[placement.Logged]
+	leading     bool
+	history     history.History
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
 	refusals lineage.Refusals
@@ -93,7 +98,11 @@ func (l *Ledger) copyOf(p partition.ID) (int, bool) {
 func (l *Ledger) setVersion(version row.Version) { l.version, l.versionCopy = version, version }
 
 // versionDamaged is asked before each use of the version. One that had flipped would be given to every later row.
-func (l *Ledger) versionDamaged() bool { return l.version != l.versionCopy }
+// One that has missed an entry is as wrong.
+func (l *Ledger) versionDamaged() bool { return l.version != l.versionCopy || l.missedEntry.Load() }
+
+// MarkDamaged is part of group.Machine.
+func (l *Ledger) MarkDamaged() { l.missedEntry.Store(true) }
 
 // Reset is part of group.Machine.
 func (l *Ledger) Reset(now time.Duration) {
@@ -104,6 +113,7 @@ func (l *Ledger) Reset(now time.Duration) {
 		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
 	}
 	l.setVersion(0)
+	l.missedEntry.Store(false)
 	l.setChanges(changes{})
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
@@ -181,6 +191,10 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	if err := l.sortWrites(p); err != nil {
 		return 0, err
 	}
+	// Not before: the rows' own checksums take over from this one.
+	if kind == kindPublish && xxh3.Hash(p.rows) != p.Fingerprint {
+		return 0, batch.ErrDamaged
+	}
 	if p.rescue && l.changes.Written > row.Version(p.After) {
 		return 0, errOvertaken
 	}
@@ -242,6 +256,7 @@ func (l *Ledger) sortWrites(p publish) error {
 		if n < int(p.Importances) {
 			write.Importance = math.Float32frombits(binary.LittleEndian.Uint32(p.importance[4*n:]))
 		}
+		write.Sum = row.SumOf(write.Table, write.Key, xxh3.Hash(write.Value))
 		i, ok := l.copyOf(partition.Of(write.Key, l.shape.Partitions))
 		if !ok {
 			return errMalformed

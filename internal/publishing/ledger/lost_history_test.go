@@ -207,9 +207,6 @@ func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
 
 // An entry has a fingerprint of its rows, which is made before it is logged or sent.
 func TestAnEntryThatHasFlippedInMemoryIsNotStored(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	f := newFixture(t)
 	f.apply(stamp(1, 0), 0, nil)
 	entry := f.entry(stamp(1, 1), 1)

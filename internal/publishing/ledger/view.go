@@ -27,7 +27,7 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 	defer l.swapping.RUnlock()
 	for n, key := range keys {
 		i, ok := l.copyOf(partition.Of(key, l.shape.Partitions))
-		if !ok || v.incarnation != l.incarnation {
+		if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
 			return false
 		}
 		l.copies[i].Read(table, key, func(r row.Row) { found(n, r) })
@@ -45,7 +45,7 @@ func (v View) Use(p partition.ID, use func(*exporter.Copy)) bool {
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	i, ok := l.copyOf(p)
-	if !ok || v.incarnation != l.incarnation {
+	if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
 		return false
 	}
 	use(l.copies[i])

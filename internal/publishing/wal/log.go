@@ -39,6 +39,9 @@ type Write struct {
 	State     State
 	// Entries replace any from the first one's index onward.
 	Entries []*raftpb.Entry
+	// Check, unless nil, is called once the log has made its checksums of the entries.
+	// If it fails, nothing is written, and the log must not be used again.
+	Check func() error
 	// Again, in place of all of these, is the end of the group's log. It is copied from
 	// where it lies, which changes nothing but the segments that the log needs.
 	Again []Entry
@@ -95,6 +98,11 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 			stored[i] = append(stored[i], Entry{
 				Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data),
 			})
+		}
+		if w.Check != nil {
+			if err := w.Check(); err != nil {
+				return nil, l.fail(err)
+			}
 		}
 		records[i] = record{group: w.Group, bootstrap: w.Bootstrap, state: w.State, entries: stored[i]}
 		if w.Bootstrap != nil {
@@ -186,6 +194,9 @@ func (l *Log) seal(segment uint64, end int64) error {
 	}
 	return file.Sync()
 }
+
+// Matches reports whether data passes the entry's checksum.
+func (e Entry) Matches(data []byte) bool { return checksum(data) == e.checksum }
 
 // Read returns an entry's data, or disk.ErrDamaged.
 func (l *Log) Read(e Entry) ([]byte, error) {

@@ -1,6 +1,7 @@
 package rowset
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -37,6 +38,41 @@ func (s *Set) Read(table *Table, slot store.Slot) row.Row {
 		s.damage.note(table, slot)
 	}
 	return stored
+}
+
+// CheckArrived holds rows that have just been merged to the checksums that they came with. It must be called before the
+// write lock is released. If one fails, the set is Damaged, and that row is among those to be discarded. Its version
+// does not count towards the ceiling either, which was at ceilingBefore: senders would take the set to be ahead of the origin.
+func (s *Set) CheckArrived(table *Table, rows []row.Row, sums []row.Sum, ceilingBefore row.Version) {
+	ceiling, failed := ceilingBefore, false
+	for i, sum := range sums {
+		if sum == 0 || sum == rows[i].Sum(table.ID()) {
+			ceiling = max(ceiling, rows[i].Version)
+			continue
+		}
+		failed = true
+		if slot, present := table.Find(rows[i].Key); present {
+			s.damage.note(table, slot)
+		}
+	}
+	if failed {
+		s.damage.found.Store(true)
+		s.setCeiling(min(ceiling, s.Ceiling()))
+	}
+}
+
+// CheckLeaving holds a row that was read earlier to the store. Call it once the checksum
+// has been made under which the row will travel. If it differs, the set is Damaged.
+func (s *Set) CheckLeaving(table *Table, leaving row.Row) {
+	slot, present := table.Find(leaving.Key)
+	if !present {
+		s.Get(table, leaving.Key) // which finds the row, if its own key has flipped
+		s.damage.found.Store(true)
+		return
+	}
+	if stored := s.Read(table, slot); stored.Version != leaving.Version || !bytes.Equal(stored.Value, leaving.Value) {
+		s.damage.found.Store(true)
+	}
 }
 
 func (d *damage) note(table *Table, slot store.Slot) {

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Self
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from freshet.arrays import Array, Ids, Positions, as_ids, as_numpy, split
@@ -70,14 +71,33 @@ class Batch:
     def fill(self, message: Rows, rows: Positions) -> int:
         """Puts some rows in a message, and returns about how many bytes they take."""
         message.table, message.bulk = self.table.name, self.bulk
+        ids = self.ids[rows]
         if self.values is None:
-            message.deletes.extend(self.ids[rows].tolist())
+            message.checksum = _checksum(self.table.name, [], b"", ids)
+            message.deletes.extend(ids.tolist())
             return 8 * len(rows)
-        message.ids.extend(self.ids[rows].tolist())
-        message.values = values = self.values.take(rows, axis=0).tobytes()
+        values = self.values.take(rows, axis=0).tobytes()
+        message.checksum = _checksum(self.table.name, ids, values, [])
+        message.ids.extend(ids.tolist())
+        message.values = values
         if self.importance is not None:
             message.importance.extend(self.importance[rows].tolist())
         return 8 * len(rows) + len(values)
+
+
+def intact(message: Rows) -> bool:
+    """Whether a message's rows still pass their checksum."""
+    return message.checksum in (0, _checksum(message.table, list(message.ids), message.values, list(message.deletes)))
+
+
+def _checksum(table: str, ids: Ids | list[int], values: bytes, deletes: Ids | list[int]) -> int:
+    """As publish.proto defines it."""
+    fields = (table.encode(), _words(ids), values, _words(deletes))
+    return xxhash.xxh3_64_intdigest(_words([xxhash.xxh3_64_intdigest(data) for data in fields]))
+
+
+def _words(numbers: Ids | list[int]) -> bytes:
+    return np.asarray(numbers, "<u8").tobytes()
 
 
 def _distinct(values: Array) -> Ids:

@@ -8,6 +8,7 @@ from concurrent.futures import Future
 
 import grpc
 
+from freshet.batch import intact
 from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
@@ -188,6 +189,8 @@ class Lane:
         named = [int(entry.value) for entry in error.trailing_metadata() or () if entry.key == "freshet-sequence"]
         with self._changed:
             if self._parts and all(map(self._is_oldest, named)):
+                if error.code() == grpc.StatusCode.DATA_LOSS and intact(self._parts[0].request.rows):
+                    return  # It was damaged on its way, and goes again.
                 self._parts.pop(0).answer.set_exception(_refusal(error))
                 self._sent = max(self._sent - 1, 0)
                 self._changed.notify_all()

@@ -1,0 +1,46 @@
+package group_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+func TestEveryFlippedBitBreaksASeal(t *testing.T) {
+	entry := []byte{1, 2, 3}
+	sealed := group.Seal(entry)
+	for _, sound := range [][]byte{sealed, entry} {
+		if got, intact := group.Unseal(sound); !intact || !bytes.Equal(got, entry) {
+			t.Errorf("%x unseals to %x, %v", sound, got, intact)
+		}
+	}
+	for bit := range 8 * len(sealed) {
+		damaged := bytes.Clone(sealed)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, intact := group.Unseal(damaged); intact {
+			t.Errorf("bit %d flips unnoticed", bit)
+		}
+	}
+}
+
+// The world checks that every member applies the same entries, and that none which was acknowledged is lost.
+func TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.forged, w.flips = true, 0.02
+		for range 10 {
+			for range 20 {
+				w.anyMachine().process.node.FlipCachedEntry(w.random)
+				w.run(10 * time.Millisecond)
+			}
+			before := w.histories[0].version
+			if w.run(8 * time.Second); w.histories[0].version == before {
+				w.violate("the group has stopped: %s", w.excuses(0))
+			}
+		}
+		if w.flips = 0; w.counts["damaged entries met"] == 0 {
+			w.violate("no damaged entry came to be applied")
+		}
+	})
+}

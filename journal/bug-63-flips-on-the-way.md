@@ -1,0 +1,30 @@
+# A bit that flipped on a row's way into a store was served as published
+
+**How it showed.** A bit was flipped between a client's request and the log, in a leader's entry while it waited for its quorum, and in a block that had been decoded.
+Each time hosts served a value that nobody had published. In the first case it had been acknowledged, and no audit could mend it.
+
+**The cause.** The store made a row's checksum from whatever it was given. A publish had no checksum, an entry's was never checked, and a block's was let go before its rows were stored.
+
+**The fix** is a chain, in which each checksum is made before the last is checked for the last time.
+
+| from, to | checksum | on a mismatch |
+|---|---|---|
+| the client's batch, the leader's entry | `Rows.checksum`, made in Go and Python, and again for each part by a node that splits a `Publish` | `DATA_LOSS`. The client sends the part again, or fails it if its own copy is damaged. |
+| the leader's entry, each member's ledger | a [seal](../internal/publishing/group/seal.go) on every entry, whatever its kind | It is sent again, or the member reloads. A node that was about to log it stops. |
+| the ledger or a decoded block, the store | `row.Sum`, checked after the store has made its own, under the same lock | The copy is damaged, and repaired. |
+| the store, a block or a dense layer | each row is held to the store again after it has been coded | The same. |
+
+A dense layer's checksum now covers its table, key and version too.
+
+**Tests.** These failed before: `TestABitThatFlipsBeforeTheLogIsNotAcknowledged`, `TestABitThatFlipsInALeadersEntryIsNotServed`, `TestAnEntryThatHasFlippedInMemoryIsNotStored`
+and `TestABitThatFlipsBetweenDecodingAndStoringIsNotServed`. New are `TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache`, `TestEveryFlippedBitBreaksASeal`,
+`TestALedgerThatMissedAnEntryVouchesForNothing`, `TestABitThatFlipsWhileABlockIsMadeIsNotSent`, `TestADenseLayersChecksumCoversItsKeyAndVersion`, `TestARequestsChecksumCoversItsRows`
+and `test_rows_that_arrive_damaged_go_again_unless_our_copy_is_damaged`.
+
+**Cost.** 9 bytes for each request and for each entry between members, and nothing for a row between regions. Each member copies an entry once more.
+COSTS
+
+**What we tried first** was to keep the seal in the log and in the entry on the wire. An older member would have skipped such entries without a word, in a rolling upgrade or after a rollback.
+
+**Still unchecked:** a batch until `Submit` has rounded and split it; a publish's stamp and importances until the entry is sealed; rows that a relay takes over from a host in a refill,
+or restamps after an override, during that one copy; the rows of a rescue inside the leader; and an answer on its way back to a client.
