@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 const siteBound = 15 * time.Second
@@ -174,11 +174,8 @@ func TestALossIsSeenHoweverManyTermsHavePassed(t *testing.T) {
 	}
 }
 
-// The version is planted under a good checksum, as in replica's repair_test.go.
+// The version flips on its way into the relay's store, after its block has passed its checksum.
 func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	for name, election := range map[string]bool{"control": false, "election": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newLeaderAndRelay(t)
@@ -186,10 +183,11 @@ func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
 			s.elect()
 			version := row.Version(s.publish(1, 1))
 			s.run(5 * time.Second)
-			rows := s.relay.Copy(0).Partition.Rows
-			slot, _ := rows.Table(table).Find(table.Key(1))
-			rows.Table(table).Set(slot, version|1<<60, []byte{1, 0, 0, 0})
-			rows.RaiseCeiling(version | 1<<60)
+			relay := s.relay.Copy(0).Partition
+			arriving := row.Row{Key: table.Key(1), Version: version, Value: []byte{1, 0, 0, 0}}
+			arrival := feed.Arrival{Now: s.now, Sum: arriving.Sum(table)}
+			arriving.Version |= 1 << 60
+			relay.Merge(relay.Rows.Table(table), arriving, arrival)
 
 			s.startOn(s.log)
 			if election {
@@ -200,6 +198,9 @@ func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
 			s.run(20 * siteBound)
 			if got, answered := s.lookUp(2); !answered || got.Deleted() {
 				t.Errorf("twenty bounds later the relay says %q, and the origin reports %v as holding lost publishes", s.relay.Ready(s.now), s.ledger.Refusals().Ahead(s.now))
+			}
+			if got, _ := s.lookUp(1); got.Version != version {
+				t.Errorf("row 1 was published at version %d, and is served at %d", version, got.Version)
 			}
 		})
 	}
