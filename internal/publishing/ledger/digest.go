@@ -11,6 +11,9 @@ const (
 	// stepBytes is about how much one step digests, so that publishes never wait long behind it.
 	stepBytes    = 4 << 20
 	maxRangeBits = 40
+	// withWriters ends the entry that begins a round in which the writers count too. A member of an
+	// earlier release refuses that entry and sits the round out, where it would otherwise be outvoted.
+	withWriters = 1
 )
 
 // digesting is the ledger's part in a comparison of the members. One entry begins
@@ -39,15 +42,18 @@ func (l *Ledger) BeginDigest(round uint64) []byte {
 		largest = max(largest, bytes)
 	}
 	entry := binary.LittleEndian.AppendUint64([]byte{kindBeginDigest}, round)
-	return append(entry, byte(row.RangeBits(int(largest), stepBytes)))
+	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withWriters)
 }
 
 func (l *Ledger) beginDigest(body []byte) error {
-	if len(body) != 9 || body[8] > maxRangeBits {
+	if len(body) != 9 && len(body) != 10 || body[8] > maxRangeBits {
 		return errMalformed
 	}
 	if l.exact {
 		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
+		if len(body) == 10 {
+			l.running.Sum += l.writers.digest()
+		}
 		l.at, l.keys = 0, row.Range{Bits: int(body[8])}
 	}
 	return nil

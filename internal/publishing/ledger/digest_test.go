@@ -45,3 +45,27 @@ func TestALedgerWhoseImageMayBeAheadSitsOutARound(t *testing.T) {
 		t.Errorf("after replay it has %v, and the other %v", got, want)
 	}
 }
+
+func TestMembersWhoseWritersDifferHaveDifferentDigests(t *testing.T) {
+	for name, flip := range map[string]func(*writer){
+		"control":     func(*writer) {},
+		"name":        func(w *writer) { w.Name[0] ^= 1 },
+		"epoch":       func(w *writer) { w.Epoch ^= 4 },
+		"overridden":  func(w *writer) { w.Overridden = true },
+		"sequence":    func(w *writer) { w.Recent[0].Sequence ^= 4 },
+		"fingerprint": func(w *writer) { w.Recent[0].Fingerprint ^= 4 },
+		"version":     func(w *writer) { w.Recent[0].Version ^= 4 },
+	} {
+		sound, damaged := newFixture(t), newFixture(t)
+		for _, f := range []fixture{sound, damaged} {
+			f.Confirm(0)
+			f.apply(stamp(1, 0), 0, nil)
+			f.apply(stamp(1, 1), 1, nil)
+		}
+		flip(damaged.writers.byName[stamp(1, 0).Writer])
+		begin := sound.BeginDigest(7)
+		if same := sound.digest(begin) == damaged.digest(begin); same != (name == "control") {
+			t.Errorf("%s: that the digests are the same is %v", name, same)
+		}
+	}
+}

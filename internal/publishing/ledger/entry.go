@@ -22,7 +22,7 @@ import (
 //	grids:   | JSON |
 //	open:    | head | writer |
 //	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
-//	begin digest: | 8 bytes: round | 1: bits in a range of keys |
+//	begin digest: | 8 bytes: round | 1: bits in a range of keys | 1: withWriters |
 //	step digest:  nothing
 //	drop:    | head |
 const (

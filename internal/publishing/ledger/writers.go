@@ -3,9 +3,13 @@ package ledger
 import (
 	"cmp"
 	"container/list"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -167,6 +171,22 @@ func (ws *writers) list() []writer {
 		all = append(all, *w)
 	}
 	return all
+}
+
+// digest sums up, in no order, all that decides whether a known writer's publish is fenced, a retry or new.
+func (ws *writers) digest() (sum uint64) {
+	var record []byte
+	for _, w := range ws.byName {
+		record = append(binary.LittleEndian.AppendUint64(record[:0], w.Epoch), w.Name...)
+		record = strconv.AppendBool(record, w.Overridden)
+		for _, r := range w.Recent {
+			for _, word := range [...]uint64{r.Sequence, r.Fingerprint, uint64(r.Version)} {
+				record = binary.LittleEndian.AppendUint64(record, word)
+			}
+		}
+		sum += xxh3.HashSeed(record, uint64(w.Active))
+	}
+	return sum
 }
 
 // byActivity is a total order, since no two writers share a version.
