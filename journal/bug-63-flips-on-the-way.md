@@ -22,7 +22,13 @@ and `TestABitThatFlipsBetweenDecodingAndStoringIsNotServed`. New are `TestMember
 and `test_rows_that_arrive_damaged_go_again_unless_our_copy_is_damaged`.
 
 **Cost.** 9 bytes for each request and for each entry between members, and nothing for a row between regions. Each member copies an entry once more.
-COSTS
+Old and new took turns three times on a busy machine, with rows of 256 bytes, so these are rough. The cost to a sender, which finds and checks each row once more, was not measured.
+
+| ns for each row | before | after |
+|---|---|---|
+| a publish of 2,000 rows: the client's checksum, the leader's entry, all its checks and its store, without Raft or disk | 448, 637, 704 | 926, 977, 1,023 |
+| `BenchmarkReceive/exact` | 862, 1,023, 1,081 | 870, 959, 1,101 |
+| `BenchmarkReceive/raw`, once | 431 | 468 |
 
 **What we tried first** was to keep the seal in the log and in the entry on the wire. An older member would have skipped such entries without a word, in a rolling upgrade or after a rollback.
 
