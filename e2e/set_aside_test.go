@@ -142,3 +142,19 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	c.mustCommand("override", "--accept-data-loss")
 	witness.awaitOrigins(host)
 }
+
+// The trainer runs across the restore, and the relays take longer to come back than the election does.
+func TestARestoredOriginWaitsForRelaysThatAreSlowToConnect(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.SetCut("europe", c.Origins, true)
+	c.restartOn(backups, c.Origins...)
+	defer time.AfterFunc(4*time.Second, func() { c.SetCut("europe", c.Origins, false) }).Stop()
+	c.expectNoAcknowledgement(trainer.publisher)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+}

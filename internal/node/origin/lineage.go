@@ -31,13 +31,14 @@ func (o *origin) listsRelay(name, site string) bool {
 }
 
 // hearRelaysWithin is how long a node that has started on an old folder gives the relays to say that they are ahead of it.
-// They try to connect at least once a second.
-const hearRelaysWithin = 3 * time.Second
+// They may take 4 s to notice that their connections are dead, and on a thin link several more to make new ones.
+const hearRelaysWithin = 10 * time.Second
 
 // checkNotBehind refuses a change to a group's rows that would be lost if the operator went back to newer folders.
 func (o *origin) checkNotBehind(number int) error {
 	now := clock.Now()
-	if until := time.Duration(o.hearingUntil.Load()); now < until {
+	// A group that has gone on publishing since this node's start was not started on a backup with it.
+	if until := time.Duration(o.hearingUntil.Load()); now < until && !o.ledgers[number].Refusals().Publishing() {
 		return status.Errorf(codes.Unavailable, "%s has just started, and is waiting to hear how far the regions have got: try again", o.self.Name)
 	}
 	if err := o.ledgers[number].Refusals().Halted(now); err != nil {

@@ -20,6 +20,8 @@ type past struct {
 	position history.Position
 	// termEnded says that a later term than the position's has begun, and has issued no version yet.
 	termEnded bool
+	// live says that a version was issued after this member had been confirmed, and so was not replayed from its disk.
+	live bool
 	// runs is the newest versions, in rising order.
 	runs []run
 }
@@ -60,6 +62,14 @@ func (l *Refusals) Issue(terms history.History, version row.Version) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.past.issue(terms, version)
+	l.past.live = l.past.live || l.confirmed != 0
+}
+
+// Publishing reports whether the group has been seen to issue a new version since this member was loaded.
+func (l *Refusals) Publishing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.past.live
 }
 
 // EndTerm follows the entry with which a new leader names its term.
