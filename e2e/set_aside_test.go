@@ -95,6 +95,11 @@ func TestNobodyGoesBackwardOnceTheCopiesThatWereAheadAreGone(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.expectNoAcknowledgement(trainer.publisher)
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := c.origin().Read(ctx, "users", ids); err == nil {
+		t.Error("the origin answers a read from the backup")
+	}
 
 	for _, node := range c.Processes() {
 		node.Kill()

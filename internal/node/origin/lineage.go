@@ -34,7 +34,8 @@ func (o *origin) listsRelay(name, site string) bool {
 // They may take 4 s to notice that their connections are dead, and on a thin link several more to make new ones.
 const hearRelaysWithin = 10 * time.Second
 
-// checkNotBehind refuses a change to a group's rows that would be lost if the operator went back to newer folders.
+// checkNotBehind refuses a change to a group's rows that would be lost if the operator went back
+// to newer folders, and a read that would lack acknowledged publishes. A rescue does not ask it.
 func (o *origin) checkNotBehind(number int) error {
 	now := clock.Now()
 	// A group that has gone on publishing since this node's start was not started on a backup with it.

@@ -56,6 +56,9 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 			continue
 		}
 		view, err := o.confirmedView(ctx, number)
+		if err == nil {
+			err = o.checkNotBehind(number)
+		}
 		if err != nil {
 			return nil, err
 		}

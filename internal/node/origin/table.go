@@ -37,6 +37,9 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 	if int(request.Partition) >= o.shape.Partitions {
 		return nil, invalid(fmt.Errorf("partition: there is no partition %d: use 0 to %d", request.Partition, o.shape.Partitions-1))
 	}
+	if err := o.checkNotBehind(partition.ID(request.Partition).Group(o.shape.Groups)); err != nil {
+		return nil, err
+	}
 	id, limit, bytes := table.ID(), pageRows, pageBytes
 	switch {
 	case request.WithoutValues:
