@@ -67,10 +67,7 @@ func (o *origin) hearRelays(ctx context.Context) {
 
 // unsafeRegions returns why an override that keeps this node's log of a group must not go ahead yet, or nil.
 // It has the relays that are ahead of that log set their rows aside.
-//
-// If the group has a leader, status has named those relays, and the override only has to wait: the code is Unavailable.
-// If not, the operator cannot have known, and may prefer to wait for the absent members: the code is FailedPrecondition.
-func (o *origin) unsafeRegions(number int) error {
+func (o *origin) unsafeRegions(number int, code codes.Code) error {
 	var relays []string
 	for _, held := range o.ledgers[number].Refusals().Unsafe(o.replica.Testimonies(number)) {
 		o.replica.AskToSetAside(number, held)
@@ -79,22 +76,25 @@ func (o *origin) unsafeRegions(number int) error {
 	if len(relays) == 0 {
 		return nil
 	}
-	code := codes.FailedPrecondition
-	if _, leads := (*o.terms.Load())[uint32(number)]; leads {
-		code = codes.Unavailable
-	}
 	return status.Errorf(code, "group %d: publishes that %s lacks are held by %s. They are being set aside there, "+
 		"so that `freshet salvage` and `freshet import` can bring them back: run the override again when that is done",
 		number, o.self.Name, strings.Join(slices.Compact(slices.Sorted(slices.Values(relays))), ", "))
 }
 
-// awaitSafeRegions is unsafeRegions for several groups. It waits a little for those that have a leader.
-func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int) (refusal error) {
+// awaitSafeRegions is unsafeRegions for several groups, of which this node led some when it was asked.
+//
+// For those, status has named the relays, so the override only has to wait, even if the lead moves meanwhile.
+// For the others it fails: the operator cannot have known, and may prefer to wait for the absent members.
+func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[uint32]uint64) (refusal error) {
 	const patience = 4 * time.Second
 	for end := clock.Now() + patience; ; {
 		refusal = nil
 		for _, number := range numbers {
-			refusal = cmp.Or(o.unsafeRegions(number), refusal)
+			code := codes.FailedPrecondition
+			if _, leads := led[uint32(number)]; leads {
+				code = codes.Unavailable
+			}
+			refusal = cmp.Or(o.unsafeRegions(number, code), refusal)
 		}
 		if status.Code(refusal) != codes.Unavailable || clock.Now() > end || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return refusal
@@ -117,19 +117,20 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRe
 		return nil, err
 	}
 	var behind []int
-	for number := range *o.terms.Load() {
+	led := *o.terms.Load()
+	for number := range led {
 		if len(o.ledgers[number].Refusals().Ahead(clock.Now())) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
 			behind = append(behind, int(number))
 		}
 	}
-	if err := o.awaitSafeRegions(ctx, behind); err != nil {
+	if err := o.awaitSafeRegions(ctx, behind, led); err != nil {
 		return nil, err
 	}
 	response := &freshetv1.AcceptLossResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range node.Terms() {
 			ahead := o.ledgers[number].Refusals().Ahead(now)
-			if len(ahead) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
+			if len(ahead) > 0 && slices.Contains(behind, int(number)) {
 				node.RecordOverride(int(number))
 				response.Outcomes[number] = "goes on from its own rows, which replace the newer ones of " + strings.Join(ahead, ", ")
 			}

@@ -74,7 +74,7 @@ func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideReques
 			held = append(held, s.Group)
 		}
 	}
-	if err := o.awaitSafeRegions(ctx, held); err != nil {
+	if err := o.awaitSafeRegions(ctx, held, *o.terms.Load()); err != nil {
 		return nil, err
 	}
 	response := &freshetv1.OverrideResponse{Outcomes: map[uint32]string{}}
