@@ -4,11 +4,13 @@
 
 **Cause.** A plain host wrote rows only at a clean stop.
 
-**Fix.** A copy that finds that it is on a lost log is saved within half a second, as an ordinary checkpoint, and that file does not expire while the copy stays there.
+**Fix.** A copy that meets a sender of another log while it is getting no marks, or whose marks go down, is saved within half a second, as an ordinary checkpoint, and that file does not expire while the copy stays there.
 So the host also comes back with those rows.
 
-**Test.** `TestAHostThatKnowsItHasTheLastCopyKeepsItThroughACrash`.
+**Tests.** `TestAHostThatKnowsItHasTheLastCopyKeepsItThroughACrash`, `TestAHostSavesLostRowsAtItsFirstSightOfTheBackup`.
 
 **Cost.** One write of the affected partitions, paced like a relay's checkpoints.
 
-**Left.** A host takes 5 to 10 s to be sure that it is the one on the lost log. A crash before then loses its rows, though it does not go backward.
+**What failed.** Saving when the host raised its alarm. That takes 5 to 10 s, and the audit's `restore-relays` killed a host in between.
+
+**Left.** A crash before the save has ended still loses the rows, though the host does not go backward.

@@ -90,7 +90,7 @@ func (h *history) change(random *rand.Rand, to grid.Grid, version row.Version, n
 func (w *world) check() {
 	for _, n := range w.nodes {
 		// The record has one history, and a restored origin's log has another in it.
-		if !n.running() || n == w.unchecked || n.Role == replica.Origin && w.backedUp != 0 {
+		if !n.running() || n == w.unchecked || n.Role == replica.Origin && w.backedUp != 0 || slices.Contains(w.offRecord, n) {
 			continue
 		}
 		copies := n.replica.Status(w.clock(n)).Copies

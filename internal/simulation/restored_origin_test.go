@@ -34,6 +34,8 @@ type restoring struct {
 	alarmsUntil time.Duration
 	// unaware is a region that has never seen the lost publishes, and so cannot know that it is stale.
 	unaware string
+	// offRecord are relays that follow the restored origin's new versions, of which the record knows nothing.
+	offRecord []*node
 	// liars claim to have had a mark far above the origin's.
 	liars []*node
 }
@@ -350,6 +352,35 @@ func TestAHostThatIsAheadKeepsItsRestartedRegionFromGoingBackward(t *testing.T) 
 			remedy(w)
 			w.converge()
 			w.serveAllEverywhere()
+		})
+	}
+}
+
+func TestAHostSavesLostRowsAtItsFirstSightOfTheBackup(t *testing.T) {
+	for name, trains := range map[string]bool{"idle": false, "training": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorldWithRestores(t, oneRegionSeed(t))
+			w.restore(w.loseSomePublishes())
+			host, relay := w.named("east-host-0"), w.named("east-relay-0")
+			w.wipe("east-relay-0")
+			w.wipe("east-relay-1")
+			w.offRecord = w.withRole(replica.Relay)
+			for relay.replica.Copy(0).Position().Highest == 0 {
+				w.run(step, func() {
+					if trains {
+						w.publishOntoBackup()
+					}
+				})
+			}
+			w.run(3 * time.Second)
+			w.stop(host)
+			w.start(host)
+			for _, h := range w.rows {
+				if _, position := w.read(host, h); position != len(h.states)-1 {
+					w.fatalf("the host has lost the last copy of %v", h)
+				}
+			}
 		})
 	}
 }

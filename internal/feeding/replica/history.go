@@ -98,6 +98,10 @@ func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
 		c.divergence.nextWarning = now + time.Minute
 		c.Log.Warn("a sender has followed another log, and is not listened to; if that lasts, see `freshet status`", "from", in.Peer.Remote.Name)
 	}
+	// Saving cannot wait for the alarm. At worst a copy that is on the present log saves its rows once.
+	if len(c.Partition.Timeline.After(now-retryAfterDiverged)) == 0 {
+		c.lostRows.found = true
+	}
 	// For a while after a loss, a sender on the lost log looks current too.
 	onLostLog := senderIsCurrent && !c.isCurrent(now)
 	lasted := c.divergence.onLostLog.Follow(now, onLostLog, currentFor)

@@ -180,6 +180,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		c.retryAt[in.Peer] = context.Now + retryAfterSettingAside
 		return
 	}
+	marked := c.Partition.Timeline.Newest()
 	err := in.apply(context, incarnation, message)
 	if err != nil {
 		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
@@ -192,6 +193,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	// Not before: by the old history, the new marks could seem to settle a doubt.
 	if progress := message.GetProgress(); progress != nil && err == nil {
 		in.hearProgress(context.Now, progress)
+		c.noteFallenMarks(marked)
 		c.Policy.HandleProgress(context.Now, in)
 	}
 }

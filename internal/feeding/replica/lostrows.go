@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A copy that has followed a lost log may be the last to hold some publishes, and an override replaces its rows.
@@ -16,7 +17,7 @@ const retryAfterSettingAside = 500 * time.Millisecond
 
 // lostRows is what a copy knows of its own rows that the origin lacks.
 type lostRows struct {
-	// found says that the origin has been seen to lack some.
+	// found says that the origin seems to lack some.
 	found bool
 	// asideWanted says that they should be set aside. aside names the state that was last set aside.
 	asideWanted bool
@@ -41,6 +42,13 @@ func (c *Copy) isSetAside() bool { return c.lostRows.aside != "" && c.lostRows.a
 func (c *Copy) noteLostRows(now time.Duration) {
 	c.lostRows.found = true
 	c.Node.incidents.noteLostLog(now)
+}
+
+// noteFallenMarks follows a Progress. Only a restored origin makes a mark that is later than another, and lower.
+func (c *Copy) noteFallenMarks(before row.Version) {
+	if newest := c.Partition.Timeline.Newest(); newest < before && newest < c.Partition.Rows.Ceiling() {
+		c.lostRows.found = true
+	}
 }
 
 // HoldsLostRows reports whether the copy may be the last to hold some publishes, and so should be kept on disk. It takes the lock.
