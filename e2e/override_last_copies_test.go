@@ -225,3 +225,40 @@ func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
 	c.mustCommand("import", rescued, "--doubtful", "take")
 	c.must(c.originHas(origin, trainer, "users", hundredUsers(0)))
 }
+
+// The region is behind the disk that comes back. It has a row that was deleted later, and one that was later
+// given its old value again. For both the origin already agrees with the disk, and the region's salvage comes last.
+func TestAnOlderSalvageUndoesNothingThatAReturningDiskKnew(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer, returning := newTrainer(c.publisher("trainer")), c.Origins[2]
+	const changedBack, deleted = 1, 1000
+	ids := []uint64{changedBack, deleted}
+	c.leaveBehind(trainer, func() {
+		c.publishUsers(trainer, 2, ids, nil)
+		c.awaitEqual(trainer)
+		c.SetCut("europe", c.Origins, true)
+		c.publishUsers(trainer, 1, []uint64{changedBack}, []uint64{deleted})
+	})
+	relay, rescued := c.Relays["europe"][0], t.TempDir()
+	c.stopAll(relay)
+	if output, err := c.salvage(rescued, relay.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.must(os.RemoveAll(c.Origins[1].Data))
+	c.overrideOnceRegionsAreSafe()
+	c.startAll(c.Origins[1:]...)
+	c.awaitWhole()
+	c.await(func() error {
+		if kept, _ := filepath.Glob(filepath.Join(returning.Data, "aside-*")); len(kept) > 0 {
+			return fmt.Errorf("%v are still there", kept)
+		}
+		return nil
+	})
+
+	output := c.mustCommand("import", rescued, "--doubtful", "keep")
+	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}

@@ -91,23 +91,28 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		return nil, lost, group.ErrNotLeader
 	}
 	for i, judged := range judgements {
+		take := true
 		switch {
 		case judged.Verdict == ledger.Same:
 			response.Unchanged++
+			take = judged.ChangedBack
 		case judged.Verdict == ledger.Superseded:
 			response.Superseded++
+			take = false
 		case judged.Verdict == ledger.Doubtful && !request.TakeDoubtful:
 			response.Doubtful++
+			take = false
 		case rows[i].Deleted():
-			lost.Deletes = append(lost.Deletes, salvaged.ID(i))
 			response.Deleted++
+		case judged.Exists:
+			response.Changed++
 		default:
+			response.Added++
+		}
+		if take && rows[i].Deleted() {
+			lost.Deletes = append(lost.Deletes, salvaged.ID(i))
+		} else if take {
 			lost.IDs, lost.Values = append(lost.IDs, salvaged.IDs[i]), append(lost.Values, salvaged.Value(i)...)
-			if judged.Exists {
-				response.Changed++
-			} else {
-				response.Added++
-			}
 		}
 	}
 	return response, lost, nil

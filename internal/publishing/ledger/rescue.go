@@ -41,6 +41,9 @@ const (
 type Judgement struct {
 	Verdict Verdict
 	Exists  bool
+	// ChangedBack says that the row is the Same only because the lost history changed it back, or added and deleted it.
+	// It must be published all the same, or an older copy of that history would find it untouched, and overwrite it.
+	ChangedBack bool
 }
 
 // errOvertaken has the caller judge again.
@@ -165,6 +168,8 @@ func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Verdict = Same
+		judgement.ChangedBack = changed <= deposedUpTo(rows.History, fork) &&
+			(wasWrittenAfter(salvaged.Version, fork) || salvaged.Deleted() && salvaged.Version > fork)
 	case value != nil && exact && changed <= fork && fork < min(salvaged.Version, c.MaybeUnchanged):
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
