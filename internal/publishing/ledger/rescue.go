@@ -174,10 +174,15 @@ func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict = Lost
-	case salvaged.Version <= fork, exact && changed > salvaged.Version:
+	case salvaged.Version <= fork, exact && isLater(changed, salvaged.Version):
 		judgement.Verdict = Superseded
 	}
 	return judgement
+}
+
+// isLater compares versions of two histories. An override raises those of one, though the other may go on acknowledging.
+func isLater(version, other row.Version) bool {
+	return version > other && version.Time().After(other.Time())
 }
 
 // deposedUpTo returns the last version that the fork's term issued, if the last override came straight after it, or else the fork.

@@ -135,6 +135,20 @@ func TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt(t *testing.T) {
 	}
 }
 
+// Both histories acknowledged a write of the row. An override has raised the versions of one, which says nothing of which came last.
+func TestAnOverridesHigherVersionsSupersedeNoLaterWrite(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	fork := f.mustApply(changeOfRow(noon, 1, 1))
+	salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon.Add(time.Hour)), Value: []byte{9, 0, 0, 0}}
+	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
+	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
+	f.mustApply(changeOfRow(noon.Add(2*time.Minute), 1, 2))
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != Doubtful {
+		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	}
+}
+
 func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
 	f := newFixture(t)
 	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
