@@ -28,7 +28,9 @@ func (r *run) ballastIDs(keep func(i int) bool) (ids []uint64) {
 	return ids
 }
 
-func (r *run) loadBallast(ctx context.Context, p *client.Publisher) {
+func (r *run) loadBallast(p *client.Publisher) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
 	for ids := range slices.Chunk(r.ballastIDs(func(int) bool { return true }), 100_000) {
 		get(p.Publish(ctx, client.Batch{Table: "ballast", IDs: ids, Weights: make([]float32, len(ids)), Bulk: true}))
 	}
@@ -93,6 +95,7 @@ func (r *run) countBallast(kept int) {
 // on a thin link, so that it is catching up when the origin drops the tombstones, two bounds after the delete.
 func bulkDelete(r *run) {
 	var mends []func()
+	r.changeBudget(300_000, 0)
 	for site := 1; site <= r.layout.regions; site++ {
 		mends = append(mends, r.cut(r.find(site), r.abroad(site)))
 	}
@@ -130,5 +133,5 @@ func (r *run) ballastArrives(kept int) {
 }
 
 func ballast(rows int) func(*layout) {
-	return func(l *layout) { l.ballast, l.shards, l.hostShards = rows, 1, 0 }
+	return func(l *layout) { l.ballast, l.shards, l.hostShards, l.hosts = rows, 1, 0, 1 }
 }

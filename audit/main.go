@@ -93,10 +93,18 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 	)
 	for round := range uint64(rounds) {
 		for _, s := range chosen {
-			slots <- struct{}{}
+			taken := 1
+			if s.large {
+				taken = min(2, jobs)
+			}
+			for range taken {
+				slots <- struct{}{}
+			}
 			running.Go(func() {
 				report, status := sandbox(s, seed+round, freshet, out)
-				<-slots
+				for range taken {
+					<-slots
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				fmt.Printf("\n%s", report)

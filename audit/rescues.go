@@ -359,6 +359,8 @@ func newerFolders(r *run) {
 	time.Sleep(3 * second) // For every group to hear from the regions.
 	r.lost(since)
 	time.Sleep(4 * r.layout.target) // For a checkpoint, which cuts the log.
+	r.stopWriters()
+	defer r.startWriters()
 	for _, n := range origins {
 		end := r.stop(n)
 		r.restore(n, n.backups[1])
@@ -367,7 +369,7 @@ func newerFolders(r *run) {
 			time.Sleep(250 * time.Millisecond)
 		}
 	}
-	r.recover()
+	r.awaitReady("P34", limit, origins...)
 	r.mustHaveKept(acknowledged)
 }
 
@@ -498,6 +500,10 @@ func overrideRelays(r *run) {
 	r.start(nodes...)
 	time.Sleep(6 * second)
 	r.acceptLoss()
+	r.awaitPublishes("P33", 30*second)
+	r.stopWriters()
+	r.awaitCensus()
+	r.await("every host equals the origin", "P33", 3*r.layout.target, r.differences)
+	r.startWriters()
 	r.awaitWarning("P37", limit, "relays_changing", false)
-	time.Sleep(r.layout.bound)
 }

@@ -17,6 +17,7 @@ type scenario struct {
 	name, about string
 	layout      func(*rand.Rand) layout
 	play        func(*run)
+	large       bool // It needs the cores of two clusters.
 	clocks      bool // It steps wall clocks.
 	plant       bool // If all held, plant false entries in its record.
 }
@@ -102,12 +103,12 @@ var scenarios = []scenario{
 	{name: "newer-folders", about: "the origin is started on a backup, and goes back to its newer folders node by node", layout: with(either, small, threeOrigins, shortBound), play: newerFolders},
 	{name: "lost-history", about: "the member that an override left out returns, and must then count as a disk", layout: with(either, small, threeOrigins, longBound), play: lostHistory},
 	{name: "override-cut", about: "an override is given behind a cut, while the majority goes on; nothing may be lost", layout: with(either, small, threeOrigins, longBound), play: overrideBehindCut},
-	{name: "override-loading", about: "an override is given while the node with every row is loading; nothing may be lost", layout: with(direct, threeOrigins, longBound, ballast(1_500_000)), play: overrideLoading},
+	{name: "override-loading", about: "an override is given while the node with every row is loading; nothing may be lost", layout: with(direct, threeOrigins, longBound, ballast(1_500_000)), play: overrideLoading, large: true},
 	{name: "override-intact", about: "an intact origin disk returns after an override, and its rows must come back", layout: with(either, small, threeOrigins, disks, longBound), play: overrideIntactDisk},
 	{name: "override-ahead", about: "two origin disks are lost while a region has their rows, which an override must not destroy", layout: with(either, small, threeOrigins, longBound), play: overrideRegionAhead},
-	{name: "override-relays", about: "an override loses a change of relays; the region must keep those that it has", layout: with(either, small, threeOrigins, quick), play: overrideRelays},
-	{name: "bulk-delete", about: "most of a large table is deleted behind a cut, and the regions are catching up when the tombstones expire", layout: with(direct, threeRegions, threeOrigins, twoServingRelays, bulky, ballast(2_000_000)), play: bulkDelete},
-	{name: "bulk-delete-chaos", about: "most of a large table is deleted on full links, while nodes restart on old folders", layout: with(either, bulky, ballast(600_000)), play: bulkDeleteInChaos},
+	{name: "override-relays", about: "an override loses a change of relays; the region must keep those that it has", layout: with(either, small, threeOrigins, longBound), play: overrideRelays},
+	{name: "bulk-delete", about: "most of a large table is deleted behind a cut, and the regions are catching up when the tombstones expire", layout: with(direct, threeOrigins, twoServingRelays, bulky, ballast(2_000_000)), play: bulkDelete, large: true},
+	{name: "bulk-delete-chaos", about: "most of a large table is deleted on full links, while nodes restart on old folders", layout: with(either, bulky, ballast(600_000)), play: bulkDeleteInChaos, large: true},
 	{name: "snapshots", about: "exports and imports are interrupted and run again, while origin nodes fail", layout: with(either, small, longBound), play: snapshots},
 	{name: "late-answers", about: "answers are held up on their way to patient Go and Python Readers, as a region nears the bound", layout: with(direct, small, shortBound, spare, withPython), play: lateAnswers},
 	{name: "python", about: "all kinds of fault at once, with a Python Publisher and Python Readers", layout: with(either, small, disks, withPython), play: chaos},

@@ -126,7 +126,6 @@ func (r *run) load() {
 	p := get(client.NewPublisher(ctx, addresses(r.origins()), "loader", r.as("trainer")))
 	defer p.Close()
 	epoch, random, sequence := r.opened("loader"), r.stream("loader"), 0
-	r.loadBallast(ctx, p)
 	for index, t := range r.model.tables {
 		var rows []int32
 		for i := range t.rows {
@@ -143,6 +142,7 @@ func (r *run) load() {
 			must(r.submit(ctx, p, &Batch{Writer: "loader", Epoch: epoch, Sequence: sequence}, change{index, chunk, nil}, random, true)())
 		}
 	}
+	r.loadBallast(p)
 }
 
 // train replaces its trainer after so many seconds, or when it fails. The one that was replaced goes on until it is fenced.
