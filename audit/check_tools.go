@@ -3,7 +3,10 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -66,4 +69,29 @@ func (v *verdict) checkCounts() {
 			v.breach("scan", "%s's scan at %s was short of %d rows that were never deleted", v.Hosts[c.Host].Name, seconds(c.Sent), c.Missing)
 		}
 	}
+}
+
+// printRow tells the story of one row, given as TABLE/ID: each write, and each change in the origin's answers.
+func (r *Record) printRow(w io.Writer, name string) {
+	fmt.Fprintf(w, "may be lost: %v; overrides: %v\n", r.Losses, r.Overrides)
+	row := int32(slices.IndexFunc(r.Rows, func(row Row) bool { return fmt.Sprint(r.Tables[row.Table].Name, "/", row.ID) == name }))
+	var lines []string
+	for _, b := range r.Batches {
+		if i := slices.Index(b.Rows, row); i >= 0 {
+			s := Seen{Hash: b.Hashes[i]}
+			if i < len(b.Versions) {
+				s.Version = b.Versions[i]
+			}
+			lines = append(lines, fmt.Sprintf("%9s %s wrote %v, done at %s. %.60s", seconds(b.Sent), b.Writer, s, seconds(b.Done), b.Err))
+		}
+	}
+	var last Seen
+	for _, a := range r.Answers {
+		if i := slices.IndexFunc(a.Rows, func(s Seen) bool { return s.Row == row }); i >= 0 && a.Host == origin && !alike(a.Rows[i], last) {
+			last = a.Rows[i]
+			lines = append(lines, fmt.Sprintf("%9s the origin answered %v", seconds(a.Sent), last))
+		}
+	}
+	slices.Sort(lines)
+	fmt.Fprintln(w, strings.Join(lines, "\n"))
 }

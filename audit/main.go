@@ -42,6 +42,7 @@ func main() {
 	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
 	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
+	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
 	inside := flags.Bool("inside", false, "play one scenario, in namespaces that are already private")
 	if len(os.Args) < 2 {
 		fatal("give a scenario, all, list, or a record.gz to check again")
@@ -55,6 +56,8 @@ func main() {
 		for _, s := range scenarios {
 			fmt.Printf("%-20s %s\n", s.name, s.about)
 		}
+	case *row != "":
+		loadRecord(what).printRow(os.Stdout, *row)
 	case strings.HasSuffix(what, ".gz"):
 		os.Exit(check(loadRecord(what)).print(os.Stdout))
 	case *inside:

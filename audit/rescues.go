@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -95,32 +96,36 @@ func (r *run) salvage(folders []string, flags ...string) string {
 }
 
 // salvageStopped stops some nodes, salvages their folders in any order, and starts them again.
-func (r *run) salvageStopped(nodes []*node) string {
+func (r *run) salvageStopped(nodes []*node, flags ...string) string {
 	defer r.stop(nodes...)()
 	var folders []string
 	for _, n := range shuffled(r.random, nodes) {
 		folders = append(folders, r.folder(n))
 	}
-	return r.salvage(folders)
+	return r.salvage(folders, flags...)
 }
 
-// salvageSetAside salvages what some running nodes set aside before they took an override.
-func (r *run) salvageSetAside(nodes []*node) (rescued string, ok bool) {
-	var folders []string
-	r.awaitReady("P33", limit, nodes...)
-	ok = r.await("a region that was ahead has set its rows aside", "P34", 0, func() string {
-		for _, n := range shuffled(r.random, nodes) {
+// importSetAside follows steps 3, 4 and 6 of docs/recovery.md, "The origin is behind".
+func (r *run) importSetAside() {
+	r.awaitWarning("P34", limit, "origin_behind", false)
+	r.awaitReady("P33", limit, r.find(anySite)...)
+	budget, egress := r.layout.budget, r.layout.egress
+	r.setBudget(wideBudget, 0) // Verify may take only 2% of it.
+	r.succeed("P33", "verify")
+	r.changeBudget(budget, egress)
+	setAside := func(nodes []*node) (folders []string) {
+		for _, n := range nodes {
 			folders = append(folders, get(filepath.Glob(filepath.Join(r.folder(n), "set-aside-*")))...)
 		}
-		if len(folders) == 0 {
-			return "no folder has any"
-		}
-		return ""
-	})
-	if !ok {
-		return "", false
+		return folders
 	}
-	return r.salvage(folders, "--partial"), true
+	folders := setAside(shuffled(r.random, r.find(anySite, "relay")))
+	if r.await("the relays have set their rows aside", "P57", 0, func() string { return map[bool]string{true: "none has"}[len(folders) == 0] }) {
+		r.importSalvage(r.salvage(folders, "--partial"))
+	}
+	for _, folder := range setAside(r.find(anySite)) {
+		must(os.RemoveAll(folder))
+	}
 }
 
 // importSalvage is not in the record as a publish: it may bring back only what was lost, and may delete nothing else.
@@ -202,11 +207,11 @@ func salvageImportOverride(r *run, relays []*node) {
 	r.overrideAlone()
 }
 
-func overrideSalvageImport(r *run, relays []*node) {
+func overrideSalvageImport(r *run, _ []*node) {
+	served := r.servedRows(r.find(anySite)...)
 	r.overrideAlone()
-	if rescued, ok := r.salvageSetAside(relays); ok {
-		r.importSalvage(rescued)
-	}
+	r.importSetAside()
+	r.mustHaveKept(served)
 }
 
 // beginAgain follows docs/recovery.md, "The origin is empty": first with volumes that were only not mounted, and then with none left.
@@ -279,14 +284,11 @@ func overrideRegionAhead(r *run) {
 	r.empty(nodes[2])
 	r.start(nodes...)
 	time.Sleep(6 * second)
-	served := r.servedRows(r.find(site)...)
+	served := r.servedRows(r.find(anySite)...)
 	r.overrideAlone()
 	mend()
 	r.awaitWarning("P33", limit, "member_waiting", false)
-	r.await("every host equals the origin", "P33", limit, r.differences)
-	if rescued, ok := r.salvageSetAside(r.find(site, "relay")); ok {
-		r.importSalvage(rescued)
-	}
+	r.importSetAside()
 	r.mustHaveKept(served)
 	r.startWriters()
 }

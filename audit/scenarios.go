@@ -93,6 +93,7 @@ var scenarios = []scenario{
 	{name: "restore-and-wipe", about: "the origin is restored from an older backup, and then one relay or host at a time loses its folder", layout: with(either, small), play: restoreAndWipe},
 	{name: "restore-unseen", about: "the origin is restored from an older backup, and a relay loses its folder while its sibling is away", layout: with(either, small), play: restoreUnseen},
 	{name: "restore-host", about: "the origin is restored and the relays lose their folders; a plain host crashes, and keeps its own", layout: with(direct, small, longBound), play: restoreHost},
+	{name: "restore-relays", about: "as restore-host, but the emptied relays may not go backward either", layout: with(direct, small, longBound, twoServingRelays), play: restoreRelays},
 	{name: "tables", about: "a table is dropped and used again, and precisions change, while nodes come back on old folders", layout: with(either, shortBound), play: tables},
 	{name: "budgets", about: "budgets are lowered and raised while nodes restart", layout: either, play: budgets},
 	{name: "restore-salvage", about: "the origin is restored; a region's rows are salvaged, and imported after the override", layout: with(either, small, longBound), play: keepRegionsRows(salvageOverrideImport)},
@@ -557,9 +558,20 @@ func restoreUnseen(r *run) {
 	r.acceptLoss()
 }
 
-// restoreHost follows docs/recovery.md, "If the relays have lost their rows too".
+// restoreHost follows docs/recovery.md, "The origin is behind", where only hosts are ahead. One host crashes at once, and the
+// others when status has said so. None may go backward, and what those others had served must be brought back.
 func restoreHost(r *run) {
-	host := pick(r.random, r.find(anySite, "host"))
+	for _, n := range r.find(anySite, "relay") {
+		if n.serves() { // They have nothing to go by, and are not what is tested here.
+			r.update(func(record *Record) { record.Hosts[n.host].Amnesiac = true })
+		}
+	}
+	restoreRelays(r)
+}
+
+// restoreRelays is restoreHost, in which the relays may not go backward either: their hosts know better.
+func restoreRelays(r *run) {
+	hosts := shuffled(r.random, r.find(anySite, "host"))
 	since := r.now()
 	r.backUp(r.origins()...)
 	time.Sleep(between(r.random, 3, 10))
@@ -571,21 +583,21 @@ func restoreHost(r *run) {
 	}
 	for _, n := range relays {
 		r.empty(n)
-		if n.serves() { // They have nothing to go by, and are not what is tested here.
-			r.update(func(record *Record) { record.Hosts[n.host].Amnesiac = true })
-		}
 	}
+	served := r.servedRows(hosts[1:]...)
 	start()
-	r.awaitReady("P24", limit, relays...)
-	r.kill(host)()
+	time.Sleep(between(r.random, 0.5, 4))
+	r.kill(hosts[0])()
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	time.Sleep(10 * second)
-	// The other plain hosts are emptied, as that page says.
-	for _, n := range without(r.find(anySite, "host"), host) {
-		r.update(func(record *Record) { record.Hosts[n.host].Amnesiac = true })
-		end := r.kill(n)
-		r.empty(n)
-		end()
-	}
+	r.kill(hosts...)()
+	time.Sleep(10 * second)
+	r.stopWriters()
+	r.importSalvage(r.salvageStopped(hosts[1:], "--partial"))
+	r.awaitWarning("P34", 30*second, "origin_behind", true)
+	r.overrideAlone()
+	r.mustHaveKept(served)
+	r.startWriters()
 }
 
 // wipe restarts a node on an empty folder, or on its first backup.
