@@ -35,8 +35,20 @@ The first three now also ask that no relay hangs up, and the third that no leade
 In CI: `TestOpeningASessionAgainDoesNotOutlastTheConnection`; the tests of `internal/feeding/feed/walk_test.go` and `internal/feeding/replica/walk_test.go`, which count rows and not time,
 such as `TestANewLeaderQueuesItsBacklogInSteps`, `TestNoRowIsForgottenAfterItsRangeWasCompared` and `TestAFrameEndsAfterOneStepOfAWalk`; and the simulation's `TestFaultsWhileBacklogsAreWalkedInSmallSteps`.
 
+Each heavy test passed at its own size, with all its processes on four cores:
+
+| | outcome |
+|---|---|
+| 4 × 2.4 million rows with bases, leader killed | one change of leader. This ran before the second cause was mended, and before hang-ups were counted |
+| 4 × 6 million, leader killed | one change of leader, no hang-up. Rows crossed again after nearly a minute |
+| 4 × 6 million, a drop | failed with the walks alone. With the rest: no change of leader, no hang-up, and rows crossed within 20 s |
+| 12.2 million, origin restarted | no hang-up, and rows crossed after 15 s |
+
+Only the heavy tests show the queue for the lock and the link's flush.
+
 ## What it cost
 
+A new leader still has to queue and compare every region's backlog, one step at a time, and the comparison now shares its turns with the queuing.
 Rows leave in an imperfect order until a new leader has queued them all. A dropped table's entries hold back the other rows and the frontier until they are swept away.
 A large copy that lowers its ceiling starts over even if no row was above it.
 

@@ -15,6 +15,8 @@ Slabs take blocks of a few large mappings (`store/blocks.go`). A block is never 
 Only a chunk of over 128 MB is a mapping by itself. A slab's first block is 2 MB in place of 32, so that millions of small ones fit in the address space too.
 The number of mappings no longer depends on the number of tables, so no table has to be refused.
 
+A cluster of 10,000 tables then did not become ready on four shared cores. Status and the check of a node's file against the catalog were quadratic in the tables. They use maps now.
+
 ## Tests
 
 `TestTheTablesOfAnOriginNodeFitInTheKernelsMappings`, `TestSlabsThatComeAndGoTakeNoMappingsOfTheirOwn` and `TestABlockThatIsUsedAgainIsAllZeros`.

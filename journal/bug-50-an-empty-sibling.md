@@ -16,7 +16,7 @@ A table may grow after that, and keys may be chosen to crowd one range. So neith
 ## Tests
 
 `TestAnEmptySiblingDoesNotHoldUpARelayThatServes`, `TestAComparisonIsCutToTheLargerCopy` and `TestAComparisonOfChosenKeysTakesBoundedStepsAndMissesNoRow`.
-With `-heavy`: `TestARelayGoesOnAnsweringWhileItsSiblingStartsEmpty`.
+With `-heavy`: `TestARelayGoesOnAnsweringWhileItsSiblingStartsEmpty`, whose slowest lookup now took 11 ms, against 7 ms in its control.
 
 ## What it cost
 

@@ -17,7 +17,8 @@ A relay does not leave a source that works until the layer under way has arrived
 ## Tests
 
 `TestALayerArrivesThoughTheRouteKeepsChanging` and `TestSessionsThatEachLastForOneLayerSendEveryLayer`.
-The scenario then passed in one run of one: every node was ready 94 s after the last fault, of the 120 allowed.
+The scenario then passed in two runs of two: every node was ready after 94 s and 109 s, of the 120 allowed.
+In the second, a region that had not restarted refused twice meanwhile, for 9 s each time, as its frontier reached the bound.
 
 ## What it cost, and what is left
 
