@@ -11,7 +11,9 @@ CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -lt 4 && echo false || ec
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
 PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
-PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest
+# Each file of Python tests has clusters of its own, so files run side by side: one for every two cores, and at most four.
+PYTEST_JOBS ?= $(shell cores=$$(go run tools/cores.go); echo $$((cores < 4 ? 0 : cores < 8 ? cores / 2 : 4)))
+PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
