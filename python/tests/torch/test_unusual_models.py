@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import pickle
 import signal
 import subprocess
@@ -18,7 +19,9 @@ from torchrec.optim.keyed import KeyedOptimizerWrapper
 import freshet.mirror
 import freshet.torch
 from freshet import FreshetError
+from freshet.torch.layout import LAYOUT_ID, Layout
 from freshet.torch.sources import Matrix
+from freshet.v1.lookup_pb2 import LookupRequest
 
 ROWS = 50
 
@@ -215,11 +218,21 @@ def test_half_an_edit_of_a_tower_is_never_published(publisher, monkeypatch, way)
     assert seen[-1] == {value}
 
 
+def all_copies_have(reader, table, id, row):
+    """One copy may be behind another, and each lookup may go to either."""
+    routes, request = reader._routes, LookupRequest(table=table, ids=[id])
+    [partition] = reader.table(table).partitions(np.array([id], np.uint64), len(routes.places))
+    calls = [host.node.lookup(request) for host in routes.holders[routes.places[partition]]]
+    return all(not call.exception() and np.frombuffer(call.result().values, "<f4").tolist() == row for call in calls)
+
+
 def load(publisher, reader, eventually, trained, ranker):
-    """Mirrors one module, and loads another once the host has its weights and their description."""
+    """Mirrors one module, and loads another once every host has its weights and their description."""
     mirror, acknowledged = attach(publisher, [], {"tower": trained})
     mirror.close()
     check = copy.deepcopy(trained)
+    for id, row in (0, acknowledged["tower"][0]), (LAYOUT_ID, Layout(trained)._bits().tolist()):
+        eventually(functools.partial(all_copies_have, reader, "tower", id, row))
     eventually(lambda: reader.lookup("tower", [0]).weights()[0].tolist() == acknowledged["tower"][0])
 
     def is_described():
