@@ -96,3 +96,32 @@ func TestTheJournalListsEveryEntry(t *testing.T) {
 		}
 	}
 }
+
+// An open bug has a test that is expected to fail, and the README's known issues name exactly those tests.
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	var marked []string
+	for name, source := range read(t, "_test.go") {
+		if path.Dir(name) != "knownbug" {
+			marked = append(marked, find(`(?m)^func (\w+)\(t \*testing.T\) \{\n\tif knownbug\.StillFails`, source)...)
+		}
+		if strings.Contains(source, `knownbug.StillFails(t, `+`"")`) {
+			t.Errorf("%s expects a failure, but does not say which", name)
+		}
+	}
+	for _, source := range read(t, ".py") {
+		marked = append(marked, find(`(?s)mark\.xfail\(.*?\ndef (\w+)`, source)...)
+	}
+	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	named := find("`((?:Test|test_)\\w+)`", issues)
+	for _, test := range marked {
+		if !slices.Contains(named, test) {
+			t.Errorf("%s is expected to fail: describe its bug under \"Known issues\" in README.md", test)
+		}
+	}
+	for _, test := range named {
+		if !slices.Contains(marked, test) {
+			t.Errorf("README.md has %s as a known issue, but it is not expected to fail: if it is fixed, remove it there", test)
+		}
+	}
+}
