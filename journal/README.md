@@ -115,3 +115,91 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
 - [The tests on two cores](tests-on-two-cores.md)
 - [Planted bugs, and what survived](planted-bugs.md)
+
+**Bugs against the promises,** one file each. Those with a number were found by a review of all four promises, and the rest since.
+
+- [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
+- [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
+- [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
+- 1: [Part of a mass delete never reached a region](bug-01-lost-deletes.md)
+- 2: [A mirror that was left wrote old weights over later rows](bug-02-left-mirror-overwrites.md)
+- 3: [Trained rows were never published, while `flush` succeeded](bug-03-unpublished-rows.md)
+- 4: [Leaving `attach` dropped rows, and a second `close` succeeded](bug-04-leaving-drops-rows.md)
+- 5: [`load_dense` succeeded with missing, scrambled or mixed weights](bug-05-load-dense.md)
+- 6: [An export succeeded without a table, or over damaged files](bug-06-export-lacks-a-table.md)
+- 7: [A member that was admitted while it reloaded skipped committed entries](bug-07-admitted-while-reloading.md)
+- 8: [The fast restore took a host backward](bug-08-fast-restore.md)
+- 9: [A host was restored while its frontier was held back](bug-09-held-back-frontier.md)
+- 10: [A client returned an answer that had passed the bound on its way](bug-10-late-answers.md)
+- 11: [Forgetting a writer undid its fence](bug-11-forgotten-fence.md)
+- 12: [An upgraded cluster served the rows of another cluster's folder](bug-12-folder-without-an-id.md)
+- 13: [A relay's folder was accepted in another region](bug-13-relay-in-another-region.md)
+- 14: [Importing a salvage deleted and overwrote the origin's rows](bug-14-importing-a-salvage.md)
+- 15: [A publish was acknowledged on one disk, once a member came back from a lost history](bug-15-acknowledged-on-one-disk.md)
+- 16: [A member that an override had gone on without could lead with its lost log](bug-16-lost-log-leads.md)
+- 17: [Going back to the newer folders, one node at a time, overwrote them](bug-17-newer-folders-overwritten.md)
+- 18: [An override told two running members each to go on alone](bug-18-two-members-go-alone.md)
+- 19: [An override discarded the rows of a running node that was still loading](bug-19-override-while-loading.md)
+- 20: [An override behind a cut destroyed what the healthy majority acknowledged](bug-20-override-behind-a-cut.md)
+- 21: [An override destroyed the last copies in a region](bug-21-override-replaces-region.md)
+- 21: [An override destroyed the last copies on an intact disk that came back](bug-21-returning-disk.md)
+- 22: [An origin that knew it was behind acknowledged publishes](bug-22-behind-origin-acknowledges.md)
+- 23: [A salvage left out rows that its folders had](bug-23-salvage-left-rows-out.md)
+- 24: [After a restore, relays and hosts went backward](bug-24-backward-after-restore.md)
+- 25: [Regions kept a catalog that the origin had lost](bug-25-lost-catalog.md)
+- 26: [A host that knew it had the last copy did not save it](bug-26-host-keeps-last-copy.md)
+- 27: [An override let a replaced trainer back in](bug-27-override-lets-trainer-back.md)
+- 28: [A loss went unseen after 256 terms, or with no new term](bug-28-unseen-loss.md)
+- 29: [A log that had lost its newest file passed for a shorter one](bug-29-lost-log-file.md)
+- 30: [An override did nothing if a voter was lost as a learner caught up](bug-30-override-with-a-learner.md)
+- 31: [An override brought back relays that had been replaced](bug-31-replaced-relays-return.md)
+- 32: [A member that was restored from before its own override never caught up](bug-32-restored-from-before-its-override.md)
+- 33: [An override sent unchanged rows again](bug-33-override-resends-rows.md)
+- 34: [With a large backlog, a group changed its leader again and again](bug-34-walks-under-the-lock.md)
+- 35: [A link stopped for good when a count of segments wrapped](bug-35-counter-wraps.md)
+- 36: [A `DataLoader`'s workers crashed the trainer, or jammed its publisher](bug-36-dataloader-workers.md)
+- 37: [At about 550 large tables every origin node panicked](bug-37-many-tables.md)
+- 38: [A dense layer starved rows past the bound, and hot rows starved a layer](bug-38-layers-and-rows.md)
+- 39: [One group that stood still kept a node's whole log from being cut](bug-39-log-pinned.md)
+- 40: [An empty Raft entry in mid-term left a partition unfed](bug-40-stranded-session.md)
+- 41: [No trainer could start while two origin nodes could not reach each other](bug-41-origin-nodes-cut-apart.md)
+- 42: [Trainers that each missed another origin node could not publish, and host names made a node sick](bug-42-trainers-cut-from-different-nodes.md)
+- 43: [One host's bad `--advertise` stopped every new Go reader of its region](bug-43-bad-advertised-address.md)
+- 44: [A host that met a replaced relay forgot the new ones](bug-44-host-forgets-new-relays.md)
+- 45: [After a failover, a follower's feeds grew with every publish](bug-45-follower-memory.md)
+- 46: [One damaged TLS record ended a Python trainer](bug-46-broken-connection.md)
+- 47: [A TorchRec step without a lookup crashed the trainer](bug-47-step-without-lookup.md)
+- 49: [A relay that was refilled took twice its rows](bug-49-refill-memory.md)
+- 50: [A relay that started empty stalled its sibling's lookups](bug-50-an-empty-sibling.md)
+- 51: [A relay or host exited at every start once its disk was read-only](bug-51-read-only-disk.md)
+- 52: [One flipped bit in `IDENTITY` kept an origin node from starting](bug-52-damaged-identity.md)
+- 53: [A stranger could fill any node's memory](bug-53-unread-refusals.md)
+- 54: [A host's certificate deadlocked every origin node](bug-54-key-updates.md)
+- 55: [Any relay could switch the bound off for good](bug-55-forged-catalog.md)
+- 57: [Any certificate could fill an origin node's memory](bug-57-unread-answers.md)
+- 58: [One publish with chosen ids hung the origin, and again at each start](bug-58-chosen-ids.md)
+- 59: [A host could hide other nodes from readers, or end their feeds](bug-59-a-host-hides-others.md)
+- 60: [A reader believed a host of any region](bug-60-hosts-of-another-region.md)
+- 62: [A host could write control codes to the operator's terminal](bug-62-control-codes.md)
+- 63: [A bit that flipped on a row's way into a store was served as published](bug-63-flips-on-the-way.md)
+- 66: [A flipped frontier dropped rows, under a valid proof of freshness](bug-66-flipped-frontier.md)
+- 67: [A flipped version and an election left a region unfed](bug-67-flipped-version-and-election.md)
+- 72: [A shard that lost both relays failed lookups, though its plain hosts were ready](bug-72-hosts-without-relays.md)
+- 73: [A reader failed rows that hosts would have answered](bug-73-partly-ready-hosts.md)
+- 75: [Status called the last serving relays "safe to stop"](bug-75-last-relays-safe-to-stop.md)
+- 83: [With large dense layers, a restarted relay was not ready two minutes after the last fault](bug-83-large-layers.md)
+- [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
+- [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
+- [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
+- [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
+- [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md)
+- [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
+- [A folder that is newer only by its last write can lose that write](bug-newer-by-one-publish.md) (open)
+- [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
+- [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
+- [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
+- [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
+- [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
+- [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
+- [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
+- [The members' comparison left out the writers](bug-writers-not-compared.md)
