@@ -38,11 +38,15 @@ func main() {
 	jobs := flags.Int("jobs", max(1, runtime.NumCPU()/2), "how many clusters to run side by side")
 	out := flags.String("out", filepath.Join(os.TempDir(), "freshet-audit"), "where logs and records are kept")
 	freshet := flags.String("freshet", "freshet", "the program under audit")
+	// --known lets a run show new breaches while an old bug is open. It is empty by default because every breach is a bug. Use it only
+	// to look past one, never for a verdict. Nothing was measured, and there is no journal entry.
 	flags.StringVar(&known, "known", "", "checkers, with commas between, whose breaches fail no run")
 	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
 	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
 	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
+	// --inside is how the audit calls itself, and gains a person nothing. It is off by default because a run would then change the
+	// machine's own network. Never give it by hand. Nothing was measured, and there is no journal entry.
 	inside := flags.Bool("inside", false, "play one scenario, in namespaces that are already private")
 	if len(os.Args) < 2 {
 		fatal("give a scenario, all, list, or a record.gz to check again")

@@ -19,6 +19,9 @@ import (
 type InitOptions struct {
 	// AbandonRegions makes a new cluster even if relays hold the rows of an earlier one.
 	// Those rows stay on their disks, and are no longer served.
+	// It lets a new cluster begin where an old one's relays still run. That gain has no figure. It is off by default because an origin
+	// that has only lost its volumes looks the same, and its regions may hold the last copy of the model. Turn it on when the old rows
+	// are not wanted, or have been salvaged. See journal/a-clusters-id.md.
 	AbandonRegions bool
 }
 

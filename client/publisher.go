@@ -39,9 +39,15 @@ type Batch struct {
 	// Deletes are the rows to delete.
 	Deletes []uint64
 	// Importance is empty, or for each of IDs a hint from 0 (none) upward.
+	// With hints, a full link favours the rows that the trainer says matter: in one test, 1,052 of their versions arrived against 458 of
+	// the others'. There are none by default because the distance that a row moved needs no help from the trainer, and hints make a
+	// table staler on average, by an amount that was not measured. Give them if the trainer has a better measure. See
+	// journal/a-cold-start.md.
 	Importance []float32
 	// Bulk marks an import or a first load, so that `precision: auto` does not
 	// take it for the pace of training, and coarsen the grid.
+	// The gain was not measured. It is off by default because auto must count ordinary training. Turn it on for any load that is not
+	// training. See journal/steering-the-grid.md.
 	Bulk bool
 }
 

@@ -18,6 +18,8 @@ import (
 // vectorsPath holds answers that clients in every language must agree on.
 const vectorsPath = "../api/testdata/vectors.json"
 
+// rewrite saves editing the vectors by hand. It is off by default because the test then checks nothing. Turn it on after a
+// deliberate change to what the clients compute. Nothing was measured, and there is no journal entry.
 var rewrite = flag.Bool("rewrite", false, "write this client's answers into "+vectorsPath)
 
 type vectors struct {

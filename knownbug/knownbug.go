@@ -22,6 +22,8 @@ import (
 	"time"
 )
 
+// With KNOWN_BUGS=show, a marked test shows its failure like any other. It is off by default because CI would then fail. Turn it on
+// to work on an open bug. Nothing was measured. Each such bug's file in journal/ names its test.
 const variable = "KNOWN_BUGS"
 
 // StillFails must be the first call of a top-level test. It runs that test in another process, and fails it

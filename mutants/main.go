@@ -22,9 +22,11 @@ import (
 const coresForAMutant = 2
 
 type options struct {
-	Names   []string `arg:"" optional:"" help:"Plant only the mutants whose names have one of these in them, such as budget/ or disk-sync."`
-	Jobs    int      `default:"${jobs}" help:"How many to try at once."`
-	Verbose bool     `short:"v" help:"Print how each test failed."`
+	Names []string `arg:"" optional:"" help:"Plant only the mutants whose names have one of these in them, such as budget/ or disk-sync."`
+	Jobs  int      `default:"${jobs}" help:"How many to try at once."`
+	// Verbose shows that a test failed for the planted reason. It is off by default because the output is long. Turn it on when writing
+	// a mutant. Nothing was measured. See journal/planted-bugs.md.
+	Verbose bool `short:"v" help:"Print how each test failed."`
 }
 
 func main() {

@@ -29,27 +29,36 @@ type runCommand struct {
 	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 	Format   *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
 
-	System          *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
-	Policy          *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
-	TopKEvery       *scenario.Span       `group:"System" name:"top-k-every" placeholder:"10m" help:"Model time between the rounds of top-k."`
-	TopKShare       *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
-	Coding          *string              `group:"System" placeholder:"delta" help:"delta or raw."`
-	Precision       *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
-	NoBound         *bool                `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
-	Regions         *int                 `group:"System" placeholder:"4" help:"How many regions there are."`
-	Shards          *int                 `group:"System" placeholder:"2" help:"How many shards each region has."`
-	Partitions      *int                 `group:"System" placeholder:"24" help:"How many partitions the cluster has. In a mesh the default is a multiple of relays times regions."`
-	Copies          *int                 `group:"System" placeholder:"3" help:"How many hosts serve each shard in every region, its two relays included."`
-	DedicatedRelays *bool                `group:"System" help:"Have relays that do not serve, and two hosts for each shard. A program that knows no others gets them anyway."`
-	Freshet         string               `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	NoTLS           bool                 `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
-	RedisServer     string               `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	System    *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
+	Policy    *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
+	TopKEvery *scenario.Span       `group:"System" name:"top-k-every" placeholder:"10m" help:"Model time between the rounds of top-k."`
+	TopKShare *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
+	Coding    *string              `group:"System" placeholder:"delta" help:"delta or raw."`
+	Precision *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
+	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
+	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
+	NoBound    *bool `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
+	Regions    *int  `group:"System" placeholder:"4" help:"How many regions there are."`
+	Shards     *int  `group:"System" placeholder:"2" help:"How many shards each region has."`
+	Partitions *int  `group:"System" placeholder:"24" help:"How many partitions the cluster has. In a mesh the default is a multiple of relays times regions."`
+	Copies     *int  `group:"System" placeholder:"3" help:"How many hosts serve each shard in every region, its two relays included."`
+	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
+	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
+	DedicatedRelays *bool  `group:"System" help:"Have relays that do not serve, and two hosts for each shard. A program that knows no others gets them anyway."`
+	Freshet         string `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
+	// real clusters pay that. Turn it on for such a program, or to compare with Redis. See journal/tls-within-the-budget.md.
+	NoTLS       bool   `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
+	RedisServer string `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
 	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`
 	BudgetScale *float64       `group:"Network" placeholder:"1" help:"Multiplies every budget."`
 	RTT         *time.Duration `group:"Network" name:"rtt" placeholder:"80ms" help:"Each link's round trip, in real time."`
 	Loss        *float64       `group:"Network" placeholder:"0.02" help:"The share of packets that each link loses, each way."`
 
+	// JSON gives output that a program can parse. It is off by default because people read the text more easily. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
 	JSON bool   `help:"Print one JSON object on standard output, and the table on standard error."`
 	Out  string `type:"path" placeholder:"DIR" help:"Where the report and the servers' logs go. The default is a new folder in out/lab."`
 }

@@ -16,8 +16,10 @@ type certsCommand struct {
 	Config string    `required:"" placeholder:"FILE" help:"The cluster's configuration."`
 	Out    localPath `required:"" placeholder:"FOLDER" help:"Where the authority and the credentials are kept. It is made if need be."`
 	Days   int       `default:"365" help:"How long a new certificate lasts."`
-	Renew  bool      `help:"Renew every certificate, and not only those with under a third of --days left."`
-	Host   []string  `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
+	// Renew replaces certificates that are not yet due. It is off by default so that running the command again changes no file without
+	// need. Turn it on to give all certificates one new expiry date. Nothing was measured, and there is no journal entry.
+	Renew bool     `help:"Renew every certificate, and not only those with under a third of --days left."`
+	Host  []string `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
 }
 
 func (*certsCommand) Help() string {

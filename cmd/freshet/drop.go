@@ -9,8 +9,11 @@ import (
 
 type dropCommand struct {
 	originFlags
-	Table          string `arg:"" help:"The table's name."`
-	AcceptDataLoss bool   `help:"Confirm that the table's rows are to be deleted. Only an export can bring them back."`
+	Table string `arg:"" help:"The table's name."`
+	// AcceptDataLoss lets the drop go ahead, which frees the table's memory and disk. The gain was not measured. It is off by default so
+	// that no slip of the hand deletes a table. Give it once the table is retired, and exported if it may be wanted again. See
+	// journal/dropping-a-table.md.
+	AcceptDataLoss bool `help:"Confirm that the table's rows are to be deleted. Only an export can bring them back."`
 }
 
 func (*dropCommand) Help() string {

@@ -13,7 +13,9 @@ type explainCommand struct {
 	originFlags
 	Table string `arg:"" help:"The table's name."`
 	ID    uint64 `arg:"" help:"The row."`
-	JSON  bool   `help:"Print the ExplainResponse of the gRPC API, as JSON."`
+	// JSON gives output that a program can parse. It is off by default because people read the text more easily. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
+	JSON bool `help:"Print the ExplainResponse of the gRPC API, as JSON."`
 }
 
 func (*explainCommand) Help() string {

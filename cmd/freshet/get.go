@@ -20,7 +20,9 @@ type getCommand struct {
 	IDs   []uint64 `arg:"" name:"id" help:"The rows to look up."`
 	Relay []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask any ready hosts of this relay's region."`
 	Host  string   `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this host and no other."`
-	JSON  bool     `help:"Print a line of JSON for each row, with all its weights."`
+	// JSON gives output that a program can parse. It is off by default because people read the text more easily. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
+	JSON bool `help:"Print a line of JSON for each row, with all its weights."`
 	tlsFlags
 }
 

@@ -17,9 +17,16 @@ type importCommand struct {
 	Others   snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
 	Doubtful string            `enum:"ask,keep,take" default:"ask" help:"For a salvage: whether to keep the origin's row or take the salvaged one, where the origin cannot tell which is newer. Ask keeps it, and fails."`
 	Writer   string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
-	Rate     string            `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
-	Exact    bool              `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
-	DryRun   bool              `help:"Check the files and count the rows, and publish nothing."`
+	// Rate keeps a large import from pushing the regions past the bound. The gain was not measured. There is no limit by default,
+	// because the right one depends on what training leaves of the links. Set it when importing into a cluster that serves. No journal
+	// entry is about it: see docs/snapshots.md.
+	Rate string `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
+	// Exact publishes the files' own bits. It is off by default because rows that are off their table's grid cost the links more; how
+	// much was not measured for imports. Turn it on when hosts must serve the files bit for bit. See journal/coding-rounded-rows.md.
+	Exact bool `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
+	// DryRun finds a bad file before any row has changed. It is off by default because it imports nothing. Turn it on before an import
+	// that is hard to undo. Nothing was measured, and there is no journal entry.
+	DryRun bool `help:"Check the files and count the rows, and publish nothing."`
 }
 
 func (*importCommand) Help() string {

@@ -10,6 +10,9 @@ import (
 
 type initCommand struct {
 	originFlags
+	// AbandonRegions lets a new cluster begin where an old one's relays still run. That gain has no figure. It is off by default because
+	// an origin that has only lost its volumes looks the same, and its regions may hold the last copy of the model. Turn it on when the
+	// old rows are not wanted, or have been salvaged. See journal/a-clusters-id.md.
 	AbandonRegions bool          `help:"Go ahead even if relays hold an earlier cluster's rows. Those stay on disk, and are no longer served."`
 	Timeout        time.Duration `default:"1m" help:"How long to wait for the origin nodes to start."`
 }

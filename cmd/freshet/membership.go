@@ -38,6 +38,8 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 
 type overrideCommand struct {
 	originFlags
+	// AcceptDataLoss lets a group take publishes again without members that are gone. That gain has no figure. It is off by default
+	// because rows that only those members hold are lost. Give it when they cannot be brought back in time. See journal/rescues.md.
 	AcceptDataLoss bool  `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
 	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, has a member whose log differs, or is behind a region."`
 

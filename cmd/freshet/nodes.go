@@ -69,6 +69,9 @@ func (c *hostCommand) Run(ctx context.Context) error {
 // securityFlags are shared by the commands that run a node.
 type securityFlags struct {
 	tlsFlags
+	// Insecure saves making certificates, and what TLS costs: roughly a fifth of a small lookup's CPU and a tenth of a large one's. It
+	// is off by default because anyone who reaches the node could then publish, read or drop rows. Turn it on only on a network that
+	// nobody else can reach. See journal/tls-within-the-budget.md.
 	Insecure bool `env:"FRESHET_INSECURE" help:"Listen beyond loopback without TLS. Whoever reaches the node may then do anything."`
 }
 

@@ -14,6 +14,8 @@ import (
 
 type statusCommand struct {
 	originFlags
+	// JSON gives output that a program can parse. It is off by default because people read the text more easily. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
 	JSON bool `help:"Print the StatusResponse of the gRPC API, as JSON."`
 }
 

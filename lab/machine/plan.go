@@ -29,6 +29,9 @@ type Plan struct {
 
 // Layout holds the flag that changes a scenario's nodes. All the commands of a run need the same.
 type Layout struct {
+	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
+	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
 	DedicatedRelays bool `help:"Have relays that do not serve, as a program from before relays had shards must."`
 }
 

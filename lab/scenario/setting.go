@@ -28,10 +28,12 @@ type Setting struct {
 	Format    string              `json:"format,omitempty"`
 	Precision precision.Precision `json:"precision"`
 
-	System  string `json:"system"`
-	Policy  string `json:"policy"`
-	Coding  string `json:"coding"`
-	NoBound bool   `json:"no_bound" yaml:"no_bound"`
+	System string `json:"system"`
+	Policy string `json:"policy"`
+	Coding string `json:"coding"`
+	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
+	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
+	NoBound bool `json:"no_bound" yaml:"no_bound"`
 	// The top-k policy releases the part TopKShare of all rows every TopKEvery. Zero leaves each to Freshet.
 	TopKEvery Span    `json:"top_k_every,omitzero" yaml:"top_k_every"`
 	TopKShare float64 `json:"top_k_share,omitempty" yaml:"top_k_share"`
@@ -50,6 +52,9 @@ type Setting struct {
 	// Partitions, if set, replaces the number that [Setting.Shape] works out.
 	Partitions int `json:"partitions,omitempty"`
 	// DedicatedRelays gives each region a number of Relays that do not serve. Otherwise two of each shard's hosts are its relays.
+	// It lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean staleness of
+	// 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend. Turn it on
+	// for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
 	DedicatedRelays bool `json:"dedicated_relays" yaml:"dedicated_relays"`
 	Relays          int  `json:"relays"`
 	// Copies says how many hosts serve each shard, relays included, for the regions that do not have the default.

@@ -28,23 +28,28 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts           []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding,importing" help:"What to measure."`
-	Size            scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory, and 32 times for the part importing."`
-	Rounds          int           `default:"3" help:"How often each measurement is made."`
-	Length          time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
-	Lookups         float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
-	Flooders        int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
-	Writes          int           `default:"50000" help:"Rows published a second, while rows are applied."`
-	ShardHosts      int           `default:"21" help:"The hosts of the shard, its relays included, in the part importing."`
-	Freshet         string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	Rivals          []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
-	DedicatedRelays bool          `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
-	NoTLS           bool          `name:"no-tls" help:"Do without TLS, as Redis does here."`
-	RedisServer     string        `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
-	Cores           int           `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
-	HostCores       int           `default:"2" help:"How many of them the host has."`
-	FirstCore       int           `default:"0" help:"The first of them, or -1 to confine nothing."`
-	Out             string        `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
+	Parts      []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding,importing" help:"What to measure."`
+	Size       scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory, and 32 times for the part importing."`
+	Rounds     int           `default:"3" help:"How often each measurement is made."`
+	Length     time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
+	Lookups    float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
+	Flooders   int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
+	Writes     int           `default:"50000" help:"Rows published a second, while rows are applied."`
+	ShardHosts int           `default:"21" help:"The hosts of the shard, its relays included, in the part importing."`
+	Freshet    string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
+	Rivals     []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
+	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
+	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
+	DedicatedRelays bool `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
+	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
+	// real clusters pay that. Turn it on for such a program, or to compare with Redis. See journal/tls-within-the-budget.md.
+	NoTLS       bool   `name:"no-tls" help:"Do without TLS, as Redis does here."`
+	RedisServer string `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	Cores       int    `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
+	HostCores   int    `default:"2" help:"How many of them the host has."`
+	FirstCore   int    `default:"0" help:"The first of them, or -1 to confine nothing."`
+	Out         string `type:"path" default:"out/lab/serving" placeholder:"DIR" help:"Where the servers' logs go."`
 }
 
 const (

@@ -72,6 +72,9 @@ def main() -> None:
     parser.add_argument("--dimension", type=int, default=128)
     parser.add_argument("--formats", nargs="+", default=["fp16", "bf16", "int8", "fp32"])
     parser.add_argument("--precision", default="exact", help="exact, or a step such as 2^-10, which int8 cannot have")
+    # --tls measures what a real cluster pays, and --origin-only keeps the region's CPU out of the figure. Both are
+    # off by default, for the simplest run. Turn the first on to size a trainer, and the second on a small machine.
+    # They gain no speed that was measured. See journal/the-python-client.md.
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--origin-only", action="store_true", help="feed the region only after the publishing")
     options = parser.parse_args()

@@ -32,8 +32,13 @@ const (
 	// Priority meets deadlines first, and spends what they leave on the rows that matter most.
 	Priority Policy = iota
 	// OldestFirst sends rows in the order in which the receiver began to lack them.
+	// On the reference workload its worst row was 157 s stale, against Priority's 585 s. It is not the default because its mean was 49 s
+	// against 24 s, and its error twice as large (docs/benchmarks.md). Choose it for comparisons, or if only the worst row matters. See
+	// journal/priority-index.md.
 	OldestFirst
 	// TopK is QuickUpdate's policy, kept for comparison. It holds no staleness bound.
+	// It gains nothing that was measured: at its best settings, with raw rows, its mean staleness was 334 s, and oldest-first's 342 s.
+	// So it is not the default. Choose it only to repeat that comparison. See journal/a-fair-top-k.md.
 	TopK
 )
 

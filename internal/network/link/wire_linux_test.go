@@ -12,8 +12,12 @@ import (
 )
 
 var (
+	// onWire checks the budget on real sockets, and once found windows at 1.056 of it. It is off by default because it needs root and
+	// time. Turn it on after changing what a link charges. See journal/counting-wire-bytes.md and journal/tls-within-the-budget.md.
 	onWire = flag.Bool("wire", false, "hold real sockets to the kernel's byte counters; needs root and about a minute")
-	plain  = flag.Bool("plain", false, "with -wire, do without TLS")
+	// plain tells a fault of TLS from one of the link: with and without it, one trial peaked at 0.982 and 0.983 of the budget. It is off
+	// by default because real links have TLS. Turn it on when a trial fails. See journal/tls-within-the-budget.md.
+	plain = flag.Bool("plain", false, "with -wire, do without TLS")
 )
 
 // TestWire checks the budget against a qdisc's counters, and logs how much of it was used.

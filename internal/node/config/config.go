@@ -31,16 +31,24 @@ type Config struct {
 
 // Staleness is how far a host may fall behind.
 // Invariant: 0 < Target < Bound, or Bound is zero, which switches it off.
+// `bound: off` lets a region answer however stale it is. That gain has no figure. It is not the default because it gives up the
+// fourth promise. Use it only in an outage in which old rows are better than refusals. See journal/bug-bound-once-off.md.
 type Staleness struct{ Target, Bound time.Duration }
 
 // Feeds says how rows are chosen and coded.
 type Feeds struct {
-	Policy     priority.Policy
-	TopK       priority.Rounds // for that policy; a field that is zero has its default
-	Delta      bool            // code rows against the value that the receiver holds
-	Memory     int64           // bytes that one node may spend on rows that wait, or zero for the default
+	Policy priority.Policy
+	TopK   priority.Rounds // for that policy; a field that is zero has its default
+	// `coding: raw` turns Delta off, and saves the coder's CPU: raw rows are packed at 2,000 to 3,000 MB/s, and coded ones at 315 to
+	// 506. It is not the default because coded rows are about 1.9 times smaller, and raw ones cannot hold the bound at the reference
+	// budget. Choose it for comparisons, or where links have room to spare and CPU has none. See journal/delta-coding.md.
+	Delta      bool  // code rows against the value that the receiver holds
+	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
-	NoRefill   bool // relays take no rows from hosts
+	// NoRefill (`refill: off`) keeps a stolen host from handing rows to a relay. That gain has no figure. It is off by default because a
+	// relay that has lost its rows must then fetch them all over the link. Turn it on where hosts are trusted less than relays. See
+	// journal/checking-a-refill.md and journal/tls-within-the-budget.md.
+	NoRefill bool // relays take no rows from hosts
 	// WaitingWeight is how many times more `precision: auto` minds the error of a row that waits than that of rounding.
 	WaitingWeight float64
 }
@@ -52,6 +60,8 @@ type Table struct {
 	Dimension int
 	Weight    float64
 	// Retired refuses publishes, and allows a drop. By itself it deletes nothing.
+	// It gains safety, which has no figure: no trainer writes to a table while it is dropped. It is off by default because a table is
+	// listed in order to be published to. Turn it on just before `freshet drop`. See journal/dropping-a-table.md.
 	Retired   bool
 	Precision Precision
 	// MaxStep, a power of two, is the coarsest step that auto may choose.
@@ -67,7 +77,10 @@ type Node struct{ Name, Address string }
 
 // Origin is the training site.
 type Origin struct {
-	Site   string
+	Site string
+	// Egress, if set, has one copy of each row leave the site, and regions pass it on. In the lab, four regions then shared one link's
+	// budget, at a mean staleness of 28 s against 22 s with a link each. It is off by default for that cost, and because all regions
+	// then share one copy's delays. Set it when the training site's uplink is narrower than its links together. See journal/routes.md.
 	Egress Rate // limit on all that leaves the site; zero for none
 	Nodes  []Node
 }

@@ -16,8 +16,15 @@ const defaultWaitingWeight = 10
 // Precision says how publishers round a table's rows. The zero value is exact.
 type Precision struct {
 	// Auto lets the origin steer the step. It never rounds a dense table.
+	// On the reference workload it took mean staleness from 24 s to 0.06 s, and the error from 76e-6 to 4.5e-6 (docs/benchmarks.md). It
+	// is off by default because hosts then serve rounded weights, it has been measured only on small models, and it brings 2.7 times as
+	// many rows into each region. Turn it on when rows change faster than the links carry them, and rankers do not need the trainer's
+	// exact bits. See journal/precision-against-its-targets.md.
 	Auto bool
 	// Step is a fixed step, a power of two. It is zero for exact and for auto.
+	// A step makes rows cheaper to send, on a grid that never moves. What a fixed step gains in staleness was not measured in the lab;
+	// `freshet plan` predicts it. It is off by default because only the model's owner knows what error it can bear. Set it when that is
+	// known, and must hold whatever the links do. See journal/coding-rounded-rows.md.
 	Step float64
 }
 

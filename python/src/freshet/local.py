@@ -57,6 +57,9 @@ class Cluster:
         budget: str = "1Gbps",
         shards: int = 1,
         copies: int = 1,
+        # tls has a program meet the roles and handshakes of a real cluster; that gain has no figure. It is off by
+        # default because this cluster listens only on loopback. Turn it on to try credentials. See
+        # journal/tls-within-the-budget.md.
         tls: bool = False,
     ) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="freshet-"))

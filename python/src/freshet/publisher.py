@@ -75,6 +75,8 @@ class Publisher:
     ) -> None:
         self.timeout = timeout
         self._owner = Owner()
+        # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
+        # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._credentials = Credentials(tls)
         self._pin = ClusterPin()
         description = self._describe(list_addresses(origins))
@@ -122,6 +124,12 @@ class Publisher:
         """Submits rows, waits for them, and returns their versions."""
         return self.submit(table, ids, weights, importance=importance, bulk=bulk).wait()
 
+    # bulk keeps a load from coarsening the grid of `precision: auto`; that gain was not measured. It is off by
+    # default because auto must count ordinary training. Turn it on for any other load. See
+    # journal/steering-the-grid.md. importance has a full link favour some rows: in one test, 1,052 of their versions
+    # arrived against 458 of the others'. It is off by default because it makes a table staler on average. Give it if
+    # the trainer has a better measure than the distance that a row moved. See journal/a-cold-start.md. publish and
+    # round take both too.
     def submit(
         self, table: str, ids: Array, weights: Array, *, importance: Array | None = None, bulk: bool = False
     ) -> Receipt:

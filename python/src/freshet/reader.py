@@ -40,6 +40,8 @@ class Reader:
         self.timeout = timeout
         self._owner = Owner()
         self._patience = Patience(least=max(hedge, 0.001))
+        # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
+        # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._discovery = Discovery(list_addresses(relays), Credentials(tls))
         try:
             self._routes = self._discovery.refresh(_RELAY_PATIENCE)
