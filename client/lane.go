@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -20,6 +21,9 @@ const (
 	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
 	laneSequences = 32
 	laneBytes     = 16 << 20
+	// lanePatience is how long a stream may owe an answer before its parts go again on a new one.
+	// An answer can be lost on a connection that lives on.
+	lanePatience = 10 * time.Second
 )
 
 // These end a stream. They are transient, so the parts that are left go on a new one.
@@ -79,6 +83,11 @@ type lane struct {
 	sequence uint64 // the last one given out
 	closed   bool
 	changed  chan struct{} // closed and replaced at every change
+	// owedSince is when the current stream began to owe its next answer, if sent is not zero.
+	owedSince time.Time
+	// patience takes the place of lanePatience if it is longer. It is twice the last wait,
+	// so a large part on a slow path gets through in the end.
+	patience time.Duration
 }
 
 // push queues a part once there is room, or else finishes it with an error.
@@ -187,6 +196,10 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 			request = l.next(ctx)
 		}
 	})
+	sender.Go(func() {
+		l.awaitStall(ctx)
+		cancel()
+	})
 	for err == nil {
 		err = l.receive(stream)
 	}
@@ -194,6 +207,25 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	sender.Wait()
 	l.change(func() { l.sent = 0 })
 	return err
+}
+
+// awaitStall returns once the current stream has owed an answer for too long, or ctx ends.
+func (l *lane) awaitStall(ctx context.Context) {
+	checks := time.NewTicker(lanePatience / 10)
+	defer checks.Stop()
+	for stalled := false; !stalled; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-checks.C:
+		}
+		l.mu.Lock()
+		waited := time.Since(l.owedSince)
+		if stalled = l.sent > 0 && waited > max(l.patience, lanePatience); stalled {
+			l.patience = 2 * waited
+		}
+		l.mu.Unlock()
+	}
 }
 
 // next waits for an unsent part, and returns nil if ctx ends first.
@@ -213,6 +245,8 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.
 		request.After = l.parts[l.sent-1].sequence
+	} else {
+		l.owedSince = time.Now()
 	}
 	l.sent++
 	return request
@@ -248,6 +282,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			err = errRestart
 		default:
 			l.remove(0, answer, nil)
+			l.patience, l.owedSince = 2*time.Since(l.owedSince), time.Now()
 		}
 	})
 	return err

@@ -22,6 +22,7 @@ import (
 type faultyOrigin struct {
 	freshetv1.UnimplementedPublishServiceServer
 	loseFirst bool   // the first answer of the first stream is never sent
+	loseLast  bool   // nor is its third and last
 	breakWith error  // ends the first stream
 	refuse    uint64 // a sequence that is always refused
 	streams   atomic.Int32
@@ -45,6 +46,7 @@ func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToG
 		case first && o.breakWith != nil:
 			return o.breakWith
 		case first && o.loseFirst && sequence == 1:
+		case first && o.loseLast && sequence == 3:
 		case sequence == o.refuse:
 			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(sequence, 10)))
 			return status.Error(codes.InvalidArgument, "refused")
@@ -86,6 +88,7 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 	for name, origin := range map[string]*faultyOrigin{
 		"after a lost answer":                {loseFirst: true},
 		"after a lost answer, and a refusal": {loseFirst: true, refuse: 2},
+		"after a lost last answer":           {loseLast: true},
 		"after a damaged frame":              {breakWith: status.Error(codes.Internal, "stream terminated by RST_STREAM")},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,9 +8,8 @@ version, or the second's refusal, and the last never got an answer.
 
 **Fix.** An answer of `PublishToGroup` carries its request's sequence, and a refusal has it in the trailer
 `freshet-sequence`. If that is not the oldest request's, the publisher sends all unanswered requests again on a new
-stream, and the origin repeats their versions. The Python publisher also does so when a stream has owed an answer for
-10 s, which doubles each time that it runs out. The Go publisher has no such timer: there a lost last answer is
-noticed at the next request, or the caller's context ends.
+stream, and the origin repeats their versions. Both also do so when a stream has owed an answer for
+10 s, which doubles each time that it runs out, since no later answer shows that the last one was lost.
 
 **Tests.** `test_each_part_gets_its_own_answer`, `test_the_origin_says_which_request_it_answers`,
 `TestEachPartGetsItsOwnAnswer`.
