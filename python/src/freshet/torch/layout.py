@@ -53,6 +53,10 @@ class Layout:
     def size(self) -> int:
         return sum(tensor.numel() for tensor in self.tensors)
 
+    def names(self) -> list[str]:
+        """Those of all its parameters and persistent buffers, whatever their types."""
+        return list(self._named)
+
     def check(self, what: str) -> None:
         """Refuses a module with state that a row of weights cannot carry."""
         for name, tensor in self._named.items():
@@ -71,8 +75,8 @@ class Layout:
     def digest(self) -> int:
         """Equal for two modules only if each weight of the row means the same in both.
 
-        Integer buffers, such as masks, flags and permutations, do not travel, so they must be equal too. A single
-        integer is taken for a counter, such as BatchNorm's, and may differ.
+        Integer buffers, such as masks, flags and permutations, do not travel, so they must be equal too. Only
+        BatchNorm's count of batches may differ, since no output depends on it.
         """
         paths = {name: [part for part in name.split(".") if part not in _WRAPPERS] for name in self._named}
         # A tower may be given alone, or inside its model, so what all names begin with does not count.
@@ -80,7 +84,7 @@ class Layout:
         shared = len(list(itertools.takewhile(lambda parts: len(set(parts)) == 1, levels)))
         digest = xxhash.xxh3_64()
         for tensor, names in self._names.items():
-            if tensor.is_floating_point() or tensor.numel() > 1 or tensor.dtype == torch.bool:
+            if tensor.is_floating_point() or not names[0].endswith("num_batches_tracked"):
                 digest.update(repr(([paths[name][shared:] for name in names], tuple(tensor.shape))).encode())
                 if not tensor.is_floating_point():
                     digest.update(tensor.cpu().long().numpy().tobytes())

@@ -1,5 +1,9 @@
 """Modules that hold no weights, and look their rows up in a region."""
 
+import contextlib
+import functools
+from collections.abc import Sequence
+
 import torch
 from torch import nn
 from torch.nn import functional
@@ -103,7 +107,19 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
             "buffers have other values: build it as the trainer does. "
             f"If its weights were imported since, delete its row {LAYOUT_ID}"
         )
-    with torch.no_grad():
-        for tensor, piece in zip(tensors, torch.split(weights, sizes), strict=True):
-            tensor.copy_(piece.view(tensor.shape))
+    _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])
+
+
+@torch.no_grad()
+def _copy_all_or_none(tensors: Sequence[torch.Tensor], pieces: Sequence[torch.Tensor]) -> None:
+    """Tensors that share memory, or are expanded, cannot hold all weights. Only writing them shows whether they can."""
+    wanted = [piece.view(tensor.shape).to(tensor) for tensor, piece in zip(tensors, pieces, strict=True)]
+    with contextlib.ExitStack() as undo:
+        for tensor, values in zip(tensors, wanted, strict=True):
+            before = tensor.clone()
+            tensor.copy_(values)
+            undo.callback(tensor.copy_, before)
+        if not all(map(functools.partial(torch.allclose, rtol=0, atol=0, equal_nan=True), tensors, wanted)):
+            raise ValueError("some of the module's tensors share memory: build it as the trainer does")
+        undo.pop_all()

@@ -8,13 +8,16 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import nn
-from torch.nn.utils import parametrize
+from torch.nn.utils import parametrizations, parametrize
 
 from freshet.arrays import Positions, as_numpy
 from freshet.batch import Batch
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.layout import Layout, check_plain
+
+#: Parametrizations that draw random numbers, or change their own state when they are read.
+_UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
 
 
 class Matrix:
@@ -41,6 +44,24 @@ class Matrix:
         # The last one is held until now, or a weight that is replaced or computed could get its address.
         self._last = self._weight().detach()
         return Revision(self._last.data_ptr(), _edits(self._last))
+
+
+class EmbeddingRows(Matrix):
+    """The rows of an nn.Embedding or nn.EmbeddingBag, which may be pruned or extended at any time."""
+
+    def __init__(self, table: str, module: nn.Embedding | nn.EmbeddingBag) -> None:
+        self._module, self._what = module, f"the module for table {table!r}"
+        _check_embedding(module, self._what)
+        check_plain(module.weight, f"the weight of {self._what}")
+        if module.weight.dim() != 2 or not module.weight.is_floating_point():
+            raise ValueError(
+                f"the weight of {self._what} is not a floating-point matrix: mirror a module that has its whole rows"
+            )
+        super().__init__(lambda: module.weight)
+
+    def count_rows(self) -> int:
+        _check_embedding(self._module, self._what)
+        return super().count_rows()
 
 
 class Layers:
@@ -86,23 +107,27 @@ def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module
 
 
 def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
+    return Changes(table, EmbeddingRows(table.name, module))
+
+
+def _check_embedding(module: nn.Module, what: str) -> None:
     """Refuses a module whose rows are not, at all times, those of its weight."""
-    what = f"the module for table {table.name!r}"
-    state = dict(module.named_parameters()) | dict(module.named_buffers())
+    state = Layout(module).names()
     if "weight" not in state and not parametrize.is_parametrized(module, "weight"):
         raise ValueError(
             f"{what} computes its weight only in a forward pass, as with prune or the old weight_norm: "
             "use torch.nn.utils.parametrize"
         )
-    names = [name for name, _ in module.named_parameters()]
-    if others := [name for name in names if name != "weight" and not name.startswith("parametrizations.weight.")]:
-        raise ValueError(f"{what} also trains {others}, which no row would carry: fold them into its weight")
-    check_plain(module.weight, f"the weight of {what}")
-    if module.weight.dim() != 2 or not module.weight.is_floating_point():
+    if others := [name for name in state if name != "weight" and not name.startswith("parametrizations.weight.")]:
         raise ValueError(
-            f"the weight of {what} is not a floating-point matrix: mirror a module that has its whole rows"
+            f"{what} also trains or keeps {others}, which no row would carry: fold them into its weight, "
+            "and register with persistent=False any buffer that rankers do not need"
         )
-    return Changes(table, Matrix(lambda: module.weight))
+    if parametrize.is_parametrized(module, "weight") and any(isinstance(part, _UNSTEADY) for part in module.modules()):
+        raise ValueError(
+            f"{what} has another weight each time that it is read, as with dropout or spectral_norm: "
+            "apply those to its output"
+        )
 
 
 def _edits(tensor: torch.Tensor) -> int:

@@ -2,7 +2,9 @@
 
 import contextlib
 import functools
+import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from types import FrameType
 from typing import Any, TypeVar, cast
 
 import torch
@@ -94,7 +96,8 @@ class OptimizerMirror(Mirror):
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
         self._by_hand = 0  # how many blocks of step are open
-        self._stepper: Optimizer | None = None  # whose step began last, apart from those inside a listed one's
+        self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
+        self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
         self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
         self._hooks = contextlib.ExitStack()
         try:
@@ -134,7 +137,8 @@ class OptimizerMirror(Mirror):
     @_untraced
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self._begin_step()
-        self._stepper = optimizer
+        if not self._is_inner_step():
+            self._stepper, self._call = optimizer, next(_step_calls(), None)
         closure = any(callable(argument) for argument in (*args, *kwargs.values()))
         self._had_gradient = {
             changes for module, changes in self._embeddings if closure or _gradient(module) is not None
@@ -156,12 +160,28 @@ class OptimizerMirror(Mirror):
                 else:
                     changes.suspect_all()
         finally:
-            self._stepper = None
-            if not self._by_hand:
-                self._end_step()
+            if not self._is_inner_step():
+                self._stepper = self._call = None
+                if not self._by_hand:
+                    self._end_step()
+
+    def _is_inner_step(self) -> bool:
+        """Whether the hook is for a step inside another, which may go on to change weights, as Lookahead does."""
+        return self._call in list(_step_calls())[1:]
 
 
 _open_mirrors: list[OptimizerMirror] = []
+#: The function that PyTorch puts around each optimizer's step, and that calls the hooks.
+_STEP_CODE = Optimizer.profile_hook_step(lambda: None).__code__
+
+
+def _step_calls() -> Iterator[FrameType]:
+    """The steps that this thread is in, from the innermost out."""
+    frame = inspect.currentframe()
+    while frame:
+        if frame.f_code is _STEP_CODE:
+            yield frame
+        frame = frame.f_back
 
 
 @functools.cache

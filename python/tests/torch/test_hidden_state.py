@@ -1,0 +1,106 @@
+"""State that a row does not carry, and steps that go on after a hook has said that they are over."""
+
+import contextlib
+import copy
+import time
+
+import pytest
+import torch
+from torch import nn, optim
+from torch.nn.utils import parametrizations, parametrize, prune
+
+import freshet.torch
+from freshet.local import Cluster
+from freshet.torch.layout import LAYOUT_ID
+
+ROWS = 50
+TOWERS = ["depth", "shared", "expanded"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in TOWERS]
+    with Cluster([{"name": "users", "format": "fp32", "dimension": 8}, *tables]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def mirror_once(publisher, reader, eventually):
+    def mirror_once(table, module):
+        freshet.torch.attach(publisher, [], {table: module}).close()
+        eventually(lambda: reader.lookup(table, [0]).found[0] and reader.lookup(table, [LAYOUT_ID]).found[0])
+
+    return mirror_once
+
+
+def with_buffer(module, name, value):
+    module.register_buffer(name, value)
+    return module
+
+
+@pytest.mark.parametrize("kind", ["subclass", "listed_wrapper", "unlisted_wrapper"])
+def test_a_step_inside_a_step_does_not_end_it(publisher, eventually, kind):
+    """As with a projection after the update, or Lookahead. PyTorch calls the hooks for both steps."""
+    users = nn.Embedding.from_pretrained(torch.zeros(ROWS, 8), freeze=False)
+    inner, seen = optim.SGD(users.parameters()), []
+
+    class Outer(optim.SGD):
+        @torch.no_grad()
+        def step(self):
+            super().step() if kind == "subclass" else inner.step()
+            for column in users.weight.T:
+                column += 1
+                time.sleep(0.02)
+
+    def note(batch, _):
+        seen.append(set(freshet.decode(batch.table.format, batch.values).flat))
+
+    outer = Outer(users.parameters())
+    listed = {"subclass": [outer], "listed_wrapper": [outer, inner], "unlisted_wrapper": [inner]}[kind]
+    with freshet.torch.attach(publisher, listed, {"users": users}, every=0, on_published=note):
+        eventually(lambda: outer.step() or len(seen) > 5)
+    assert [values for values in seen if len(values) > 1] == []
+
+
+CHANGES = {
+    "pruned": lambda users: prune.random_unstructured(users, "weight", 0.5),
+    "low_rank": lambda users: users.register_parameter("delta", nn.Parameter(torch.ones(8))),
+    "slots": lambda users: users.register_buffer("slot_of_id", torch.randperm(ROWS)),
+    "spectral_norm": parametrizations.spectral_norm,
+    "dropout": lambda users: parametrize.register_parametrization(users, "weight", nn.Dropout()),
+}
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_an_embedding_that_is_more_than_its_rows_is_refused_whenever_it_becomes_so(publisher, change, when):
+    users = nn.Embedding(ROWS, 8)
+    if when == "before":
+        CHANGES[change](users)
+        with pytest.raises(ValueError, match="the module for table"):
+            freshet.torch.attach(publisher, [], {"users": users}).close()
+        return
+    mirror = freshet.torch.attach(publisher, [], {"users": users}, every=3600)
+    mirror.flush()
+    CHANGES[change](users)
+    with pytest.raises(ValueError, match="the module for table"):
+        mirror.close()
+
+
+def test_load_dense_refuses_a_module_with_another_single_integer(reader, mirror_once):
+    trained, ranker = (with_buffer(nn.Linear(4, 4), "active_layers", torch.tensor(count)) for count in (3, 1))
+    mirror_once("depth", trained)
+    with pytest.raises(ValueError, match="integer buffers"):
+        freshet.torch.load_dense(reader, "depth", ranker)
+
+
+@pytest.mark.parametrize("kind", ["shared", "expanded"])
+def test_load_dense_leaves_alone_a_module_that_cannot_hold_the_weights(reader, mirror_once, kind):
+    trained, ranker = (nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4)) for _ in range(2))
+    ranker[1].weight.data = ranker[0].weight.data if kind == "shared" else torch.ones(4).expand(4, 4)
+    before = copy.deepcopy(ranker.state_dict())
+    mirror_once(kind, trained)
+    with contextlib.suppress(ValueError, RuntimeError):
+        freshet.torch.load_dense(reader, kind, ranker)
+        before = trained.state_dict()
+    assert all(torch.equal(tensor, before[name]) for name, tensor in ranker.state_dict().items())
