@@ -32,7 +32,7 @@ class Batch:
     grid: Grid = field(default_factory=Grid)
     #: Marks an import or a first load.
     bulk: bool = False
-    #: Once this is set, the publisher queues and sends no more of the rows.
+    #: Once this is set, the publisher queues and sends no more of the rows. See Publisher.withdraw.
     withdrawn: threading.Event | None = None
 
     @classmethod

@@ -12,7 +12,7 @@ from freshet.batch import intact
 from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows
 
 #: Below the 64 that the origin remembers, so a retry is always recognised.
 _SEQUENCES = 32
@@ -34,6 +34,8 @@ class Part:
         self.deadline = deadline
         self.withdrawn = withdrawn
         self.sequence = 0
+        #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
+        self.was_sent = False
         self.answer: Future[PublishToGroupResponse] = Future()
 
     def unwanted(self) -> Exception | None:
@@ -41,6 +43,22 @@ class Part:
         if self.withdrawn and self.withdrawn.is_set():
             return FreshetError("the rows were withdrawn")
         return unacknowledged() if time.monotonic() >= self.deadline else None
+
+
+class _Cancellation(Part):
+    """Takes a part's sequence with no rows, so that a copy of that part which turns up later is refused.
+
+    Any answer will do. If the part came first, this is refused instead, and the part cannot land a second time.
+    """
+
+    def __init__(self, part: Part) -> None:
+        rows = Rows(table=part.request.rows.table)
+        request = PublishToGroupRequest(group=part.request.group, stamp=part.request.stamp, rows=rows)
+        super().__init__(request, 0, math.inf, part.withdrawn)
+        self.sequence, self.was_sent = part.sequence, True
+
+    def unwanted(self) -> None:
+        return None
 
 
 def seconds_until(deadline: float) -> float | None:
@@ -59,6 +77,7 @@ class Lane:
         self._leaders = leaders
         self._changed = threading.Condition()  # guards what follows
         self._parts: list[Part] = []  # unacknowledged, by rising sequence
+        self._given_up: list[Part] = []  # by close
         self._sent = 0  # how many of them are on the current stream
         self._stream = 0  # rises when a stream ends, which stops its sender
         self._sequence = 0  # the last one given out
@@ -90,6 +109,16 @@ class Lane:
             self._drop_expired()
             self._changed.notify_all()
 
+    def settle(self, withdrawn: threading.Event, deadline: float) -> bool:
+        """Waits until no part that an event has withdrawn can land any more, and reports whether that is so."""
+
+        def in_doubt() -> bool:
+            return any(part.withdrawn is withdrawn and part.was_sent for part in (*self._parts, *self._given_up))
+
+        with self._changed:
+            self._changed.wait_for(lambda: self._closed or not in_doubt(), seconds_until(deadline))
+            return not in_doubt()
+
     def close(self) -> None:
         """Gives up on all parts. The leaders must have been closed."""
         with self._changed:
@@ -98,7 +127,8 @@ class Lane:
         self._thread.join()
         with self._changed:
             while self._parts:
-                self._parts.pop().answer.set_exception(FreshetError("the publisher is closed"))
+                self._given_up.append(self._parts.pop())
+                self._given_up[-1].answer.set_exception(FreshetError("the publisher is closed"))
 
     def _make_room(self) -> bool:
         self._drop_expired()
@@ -111,7 +141,8 @@ class Lane:
         """Those on the stream stay, because their answers are still to come."""
         for part in self._parts[self._sent :]:
             if reason := part.unwanted():
-                self._parts.remove(part)
+                at = self._parts.index(part)
+                self._parts[at : at + 1] = [_Cancellation(part)] if part.was_sent and part.withdrawn else []
                 part.answer.set_exception(reason)
 
     def _run(self) -> None:
@@ -165,6 +196,7 @@ class Lane:
                     request.pass_on = True
                     # If a change of leader lost the part before, this one must not land and shut it out.
                     request.after = self._parts[self._sent - 1].sequence if self._sent else 0
+                    self._parts[self._sent].was_sent = True
                     self._sent += 1
                     self._owed_since = min(self._owed_since, time.monotonic())
                     return request

@@ -159,17 +159,18 @@ class Mirror:
     def _stop(self, linger: float) -> None:
         """No row is queued after this, so none lands over a later one of the same publisher.
 
-        Other writers are not ordered with it, so it waits linger seconds for the rows that are already on their way.
+        Other writers are not ordered with it, so it waits linger seconds until the rows that are on their way have
+        landed or been cancelled.
         """
         with self._changed:
             self._closed.set()
             self._stepping = False
             self._changed.notify_all()
-        self._publisher.drop_withdrawn()
+        deadline = time.monotonic() + linger
+        if not self._publisher.withdraw(self._closed, linger):
+            _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
         if self._thread.is_alive() and self._thread is not threading.current_thread():
-            self._thread.join(linger)
-            if self._thread.is_alive() and not self._complete:
-                _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
+            self._thread.join(max(deadline - time.monotonic(), 0))
 
     def _check(self) -> None:
         if self._failure:
@@ -308,15 +309,10 @@ class Mirror:
 
     def _send(self, batches: list[Batch], then: OnPublished | None) -> None:
         receipts = [self._publisher.submit_batch(dataclasses.replace(b, withdrawn=self._closed)) for b in batches]
-        try:
-            for batch, receipt in zip(batches, receipts, strict=True):
-                versions = receipt.wait()
-                if then:
-                    then(batch, versions)
-        finally:
-            if self._closed.is_set():  # _stop waits for this thread, and so for all that is on its way.
-                for receipt in receipts:
-                    receipt.settle()
+        for batch, receipt in zip(batches, receipts, strict=True):
+            versions = receipt.wait()
+            if then:
+                then(batch, versions)
 
     def _acknowledged(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
         self.published += len(versions)

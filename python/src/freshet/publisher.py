@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
@@ -52,11 +53,6 @@ class Receipt:
             if answer.unchanged:
                 versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
         return versions
-
-    def settle(self) -> None:
-        """Waits until no part of the batch is on its way any more, whatever became of them, or for its deadline."""
-        self._owner.check("Receipt")
-        wait([pending for pending, _ in self._parts], seconds_until(self._deadline))
 
 
 class Publisher:
@@ -176,10 +172,16 @@ class Publisher:
             parts.append((part.answer, rows))
         return Receipt(batch, parts, deadline)
 
-    def drop_withdrawn(self) -> None:
-        """Fails the unsent parts of withdrawn batches now, and not only when their turn comes."""
+    def withdraw(self, withdrawn: threading.Event, timeout: float) -> bool:
+        """Sets the event of some batches, and reports whether within the timeout none of their rows can land any more.
+
+        If not, it goes on cancelling those that were sent, for as long as the publisher is open.
+        """
+        withdrawn.set()
         for lane in self._lanes:
             lane.drop_withdrawn()
+        deadline = time.monotonic() + timeout
+        return all(lane.settle(withdrawn, deadline) for lane in self._lanes)
 
     def _open(self, writer: str) -> Stamp:
         """Moves the writer to a new epoch in every group.

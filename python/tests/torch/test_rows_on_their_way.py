@@ -1,0 +1,91 @@
+"""A mirror is left while the network, or a paused node, holds one of its requests."""
+
+import contextlib
+import threading
+
+import grpc
+import numpy as np
+import pytest
+from torch import nn
+
+import freshet.lane
+import freshet.mirror
+import freshet.torch
+from freshet import Publisher
+from freshet.local import Cluster
+from freshet.node import Node
+
+
+class OverwrittenError(Exception):
+    """Only this counts as the expected failure."""
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster([{"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def leave(cluster, monkeypatch):
+    """Leaves a mirror while its row is held, and with cut_off all that follows. Returns a function to deliver the row."""
+    held, holding, cut, real = [], threading.Event(), threading.Event(), Node.publish_to_group
+
+    def hold(node, requests):
+        def others():
+            for request in requests:
+                if request.stamp.writer == "left" and request.HasField("rows") and (request.rows.ids or cut.is_set()):
+                    held.append(request)
+                    holding.set()
+                else:
+                    yield request
+
+        return real(node, others())
+
+    def deliver():
+        """Returns the row's version, 0 if the origin refuses it, or None if the origin did not answer."""
+        for address in cluster.origin_addresses:  # Any node passes it on to the leader.
+            with contextlib.closing(Node(address, "origin", None)) as node:
+                try:
+                    return next(iter(real(node, iter(held[:1])))).version
+                except grpc.RpcError as error:
+                    if error.code() == grpc.StatusCode.ALREADY_EXISTS:
+                        return 0
+        return None
+
+    def leave(*, cut_off):
+        monkeypatch.setattr(freshet.mirror, "_LINGER", 3 if cut_off else 60)
+        if cut_off:
+            cut.set()
+        with contextlib.suppress(ArithmeticError), freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)}):
+            assert holding.wait(60)
+            raise ArithmeticError
+        return deliver
+
+    monkeypatch.setattr(Node, "publish_to_group", hold)
+    monkeypatch.setattr(freshet.lane, "_PATIENCE", 0.5)  # so that the stream ends before the mirror stops waiting
+    with Publisher(cluster.origin_addresses, "left") as publisher:
+        yield leave
+
+
+def overwrites(deliver, publisher, eventually):
+    [good] = publisher.publish("users", [0], np.ones((1, 8)))
+    versions = []
+    eventually(lambda: versions.append(deliver()) or versions[-1] is not None)
+    return versions[-1] > good
+
+
+def test_a_row_that_a_paused_node_holds_is_cancelled(leave, publisher, eventually, caplog):
+    assert not overwrites(leave(cut_off=False), publisher, eventually)
+    assert "may yet publish them" not in caplog.text
+
+
+def test_a_mirror_warns_of_a_row_that_it_could_not_cancel(leave, caplog):
+    leave(cut_off=True)
+    assert "may yet publish them" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenError, reason="journal/bug-sent-row-lands-late.md")
+def test_a_mirror_that_was_left_writes_over_no_publish_of_another_writer(leave, publisher, eventually):
+    if overwrites(leave(cut_off=True), publisher, eventually):
+        raise OverwrittenError
