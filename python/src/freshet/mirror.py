@@ -14,7 +14,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Self, TypeAlias
+from typing import Protocol, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,6 +46,16 @@ _Load: TypeAlias = list[tuple[Changes, Positions]]
 _log = logging.getLogger("freshet")
 
 
+class Description(Protocol):
+    """Says how the weights of a dense table are laid out."""
+
+    #: To be published before the first weights.
+    row: Batch
+
+    def check_table(self, publisher: Publisher, wanted: Callable[[], bool]) -> None:
+        """Raises ValueError if rankers could take the weights for those that the table has now."""
+
+
 class Mirror:
     """Made by freshet.torch.attach or freshet.torchrec.attach. Call it from the thread that trains.
 
@@ -57,7 +67,7 @@ class Mirror:
         self,
         publisher: Publisher,
         tables: Sequence[Changes],
-        layouts: Mapping[Changes, Batch],
+        layouts: Mapping[Changes, Description],
         checkpoint_is_loading: Callable[[], bool],
         *,
         every: float,
@@ -65,7 +75,7 @@ class Mirror:
         initial: bool,
         on_published: OnPublished | None = None,
     ) -> None:
-        """layouts has, for each dense table, a row to publish before its first weights. Nothing runs until _start."""
+        """layouts has an entry for each dense table. Nothing runs until _start."""
         #: How many rows the origin has acknowledged.
         self.published = 0
         self._owner = Owner()
@@ -297,7 +307,8 @@ class Mirror:
         try:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
                 if len(batch.ids) and changes in self._layouts:
-                    self._send([self._layouts[changes]], None)
+                    self._layouts[changes].check_table(self._publisher, lambda: not self._closed.is_set())
+                    self._send([self._layouts[changes].row], None)
                     del self._layouts[changes]
             self._send([batch for batch in batches if len(batch.ids)], self._acknowledged)
         except TimeoutError as error:

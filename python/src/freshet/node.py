@@ -15,6 +15,8 @@ from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
 from freshet.v1.publish_pb2 import (
     PublishToGroupRequest,
     PublishToGroupResponse,
+    ReadRequest,
+    ReadResponse,
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
@@ -112,6 +114,11 @@ class Node:
         with forks.gate():
             call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
             return call.future(request, metadata=self._pin.header())
+
+    def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":
+        with forks.gate():
+            call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
+            return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:
         with forks.gate():

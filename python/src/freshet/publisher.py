@@ -4,16 +4,19 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from typing import Self
 
+import grpc
 import numpy as np
 from numpy.typing import NDArray
 
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch
 from freshet.credentials import Credentials, Folder
+from freshet.errors import FreshetError, explain, transient
+from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
@@ -21,7 +24,10 @@ from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.owner import Owner
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Stamp
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, ReadRequest, ReadResponse, Stamp
+
+_READ_TIMEOUT = 5.0
+_READ_PAUSE = 0.05
 
 
 class Receipt:
@@ -172,6 +178,19 @@ class Publisher:
             parts.append((part.answer, rows))
         return Receipt(batch, parts, deadline)
 
+    def _read(self, table: Table, id: int, wanted: Callable[[], bool]) -> NDArray[np.float32] | None:
+        """Returns a row as the origin has it, or None if it has none. It retries for as long as the row is wanted."""
+        group = int(table.partitions(np.array([id], np.uint64), self._partitions)[0]) % len(self._lanes)
+        try:
+            while (leader := self._leaders.wait_for(group)) and wanted():
+                if (answer := _try_read(leader, ReadRequest(table=table.name, ids=[id]))) is not None:
+                    values = np.frombuffer(answer.values[0], np.uint8)
+                    return decode(table.format, values[np.newaxis])[0] if len(values) else None
+                time.sleep(_READ_PAUSE)
+        except grpc.RpcError as error:
+            raise FreshetError(f"the origin refused: {explain(error)}") from None
+        raise FreshetError("the publisher or its mirror is closed")
+
     def withdraw(self, withdrawn: threading.Event, timeout: float) -> bool:
         """Sets the event of some batches, and reports whether within the timeout none of their rows can land any more.
 
@@ -223,6 +242,18 @@ class Publisher:
 
     def _deadline(self) -> float:
         return math.inf if self.timeout is None else time.monotonic() + self.timeout
+
+
+def _try_read(node: Node, request: ReadRequest) -> ReadResponse | None:
+    """Returns None after a failure that may pass."""
+    try:
+        return node.read(request, _READ_TIMEOUT).result()
+    except ValueError:  # its connection has just been closed
+        return None
+    except grpc.RpcError as error:
+        if transient(error):
+            return None
+        raise
 
 
 def _wait(answer: Future[PublishToGroupResponse], deadline: float) -> PublishToGroupResponse:

@@ -2,10 +2,13 @@
 
 import contextlib
 import copy
+import subprocess
+import threading
 import time
 
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn, optim
 from torch.nn.utils import parametrizations, parametrize, prune
 
@@ -14,7 +17,11 @@ from freshet.local import Cluster
 from freshet.torch.layout import LAYOUT_ID
 
 ROWS = 50
-TOWERS = ["depth", "shared", "expanded"]
+TOWERS = ["depth", "shared", "expanded", "edited", "apart", "imported"]
+
+
+class WrongWeightsError(Exception):
+    """Only this counts as an expected failure."""
 
 
 @pytest.fixture(scope="module")
@@ -104,3 +111,42 @@ def test_load_dense_leaves_alone_a_module_that_cannot_hold_the_weights(reader, m
         freshet.torch.load_dense(reader, kind, ranker)
         before = trained.state_dict()
     assert all(torch.equal(tensor, before[name]) for name, tensor in ranker.state_dict().items())
+
+
+def test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size(publisher, mirror_once):
+    """A host could have the new weights and the old description, or the other way round."""
+    mirror_once("apart", nn.Linear(8, 4, bias=False))
+    mirror = freshet.torch.attach(publisher, [], {"apart": nn.Linear(4, 8, bias=False)})
+    with pytest.raises(ValueError, match="give this module a new table"):
+        mirror.close()
+    assert mirror.published == 0
+    mirror_once("apart", nn.Linear(8, 4, bias=False))
+    mirror_once("apart", nn.Linear(4, 8))
+
+
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-weights-without-a-layout.md")
+def test_load_dense_takes_no_imported_weights_of_another_layout(cluster, reader, eventually, tmp_path):
+    trained, ranker = nn.Linear(4, 8, bias=False), nn.Linear(8, 4, bias=False)
+    save_file(nn.ModuleDict({"imported": nn.Sequential(trained)}).state_dict(), tmp_path / "model.safetensors")
+    subprocess.run(["freshet", "import", "--config", cluster.config, tmp_path / "model.safetensors"], check=True)
+    with contextlib.suppress(ValueError):
+        eventually(lambda: freshet.torch.load_dense(reader, "imported", ranker))
+        raise WrongWeightsError
+
+
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-half-a-hand-edit.md")
+def test_an_edit_by_hand_that_pauses_is_not_published_half_done(publisher):
+    tower, mixed = nn.Linear(4, 4), threading.Event()
+
+    def look(batch, _):
+        if len(set(freshet.decode(batch.table.format, batch.values).flat)) > 1:
+            mixed.set()
+
+    nn.init.zeros_(tower.weight)
+    nn.init.zeros_(tower.bias)
+    with freshet.torch.attach(publisher, [], {"edited": tower}, every=0.01, dense_every=0.01, on_published=look):
+        nn.init.ones_(tower.weight)
+        mixed.wait(60)
+        nn.init.ones_(tower.bias)
+    if mixed.is_set():
+        raise WrongWeightsError

@@ -28,7 +28,7 @@ def cluster():
 
 @pytest.fixture
 def leave(cluster, monkeypatch):
-    """Leaves a mirror while its row is held, and with cut_off all that follows. Returns a function to deliver the row."""
+    """Leaves a mirror while its row is held, and with cut_off all that follows. Returns what delivers the row."""
     held, holding, cut, real = [], threading.Event(), threading.Event(), Node.publish_to_group
 
     def hold(node, requests):

@@ -228,6 +228,7 @@ def all_copies_have(reader, table, id, row):
 
 def load(publisher, reader, eventually, trained, ranker):
     """Mirrors one module, and loads another once every host has its weights and their description."""
+    publisher.delete("tower", [LAYOUT_ID])  # The tests share the table.
     mirror, acknowledged = attach(publisher, [], {"tower": trained})
     mirror.close()
     check = copy.deepcopy(trained)

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import numpy as np
 import torch
@@ -12,6 +12,7 @@ from torch import nn
 
 from freshet.batch import Batch
 from freshet.grid import Grid
+from freshet.publisher import Publisher
 from freshet.table import Table
 
 #: The id of the row that describes row 0 of a dense table. It has 128 weights, which are 0 or 1 so that any format
@@ -104,6 +105,24 @@ class Layout:
 
     def _bits(self) -> NDArray[np.uint8]:
         return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
+
+
+class LayoutRow:
+    """The row LAYOUT_ID that a mirror publishes."""
+
+    def __init__(self, table: Table, layout: Layout) -> None:
+        self._layout = layout
+        self.row = layout.row(table)
+
+    def check_table(self, publisher: Publisher, wanted: Callable[[], bool]) -> None:
+        """A host gets the weights and this row apart. So between two layouts of one size, it could mix them up."""
+        earlier = publisher._read(self.row.table, LAYOUT_ID, wanted)
+        if earlier is not None and self._layout.contradicts(earlier):
+            raise ValueError(
+                f"table {self.row.table.name!r} has as many weights from a module whose tensors have other names or "
+                "shapes, or whose integer buffers have other values, and a ranker could load one as the other: give "
+                f"this module a new table. Or, if no ranker loads from the table, delete its row {LAYOUT_ID}"
+            )
 
 
 def check_plain(tensor: torch.Tensor, what: str) -> None:

@@ -11,10 +11,9 @@ from torch import nn
 from torch.nn.utils import parametrizations, parametrize
 
 from freshet.arrays import Positions, as_numpy
-from freshet.batch import Batch
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.layout import Layout, check_plain
+from freshet.torch.layout import Layout, LayoutRow, check_plain
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
@@ -95,7 +94,7 @@ class Layers:
         return Layout(self._module, self._mirrored).tensors
 
 
-def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, Batch]:
+def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, LayoutRow]:
     """Returns the layers' changes, and the row that describes them. The embeddings in mirrored are left out."""
     layers = Layers(table.name, module, mirrored)
     if layers.dimension == 0 or table.format.width(layers.dimension) > MAX_LAYER_BYTES:
@@ -103,7 +102,7 @@ def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module
             f"table {table.name!r} is dense, and its module has {layers.dimension} weights: give each dense table a "
             "module with some, and at most 64 MiB. An embedding inside it counts, unless it has a table of its own"
         )
-    return Changes(table, layers), layers.layout.row(table)
+    return Changes(table, layers), LayoutRow(table, layers.layout)
 
 
 def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
