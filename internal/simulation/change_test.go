@@ -109,7 +109,7 @@ func (w *world) awaitStage(region string, stage placement.Stage, eachStep ...fun
 // eachRecorded is eachLoaded with a catalog, fast networks, and four relays running in the east. Two of them are listed.
 func eachRecorded(t *testing.T, scenario func(w *world, relays []*node, host *node)) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range firstSeeds(6) {
 		w := newWorld(t, seed)
 		w.recordRelays()
 		w.rate, w.localRate = 100_000, math.Inf(1)

@@ -59,7 +59,7 @@ func newForwardingWorld(t *testing.T, seed uint64) *world {
 
 func TestEverySessionInARegionComesToForward(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range firstSeeds(3) {
 		w := newForwardingWorld(t, seed)
 		w.expectForwarding(w.train)
 		w.stop(w.named("east-relay-0"))

@@ -23,7 +23,7 @@ import (
 // eachLoaded runs a scenario on several clusters that hold a full model, and are level.
 func eachLoaded(t *testing.T, scenario func(w *world)) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range firstSeeds(6) {
 		w := newWorld(t, seed)
 		w.run(time.Second)
 		w.publish(w.rows)

@@ -168,7 +168,7 @@ func TestASickRelayCostsOnlyTheTimeToNotice(t *testing.T) {
 	for _, ailment := range ailments {
 		t.Run(ailment.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(4) {
+			for seed := range firstSeeds(4) {
 				w := newBusyWorld(t, seed)
 				relay := w.named("east-relay-0")
 				ailment.sicken(w, relay, length)
@@ -213,7 +213,7 @@ func TestNoRelayIsBlamedForALinkOrAHostOrADeath(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(4) {
+			for seed := range firstSeeds(4) {
 				w := newBusyWorld(t, seed)
 				fault(w)
 				w.run(4*bound, w.trainSteadily, func() {

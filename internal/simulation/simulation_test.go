@@ -7,8 +7,10 @@ import (
 	"time"
 )
 
+const usualSeeds = 24
+
 var (
-	seeds  = flag.Uint64("seeds", 24, "how many seeds to run")
+	seeds  = flag.Uint64("seeds", usualSeeds, "how many seeds to run")
 	replay = flag.Uint64("seed", 0, "run this seed alone, with a trace")
 )
 
@@ -28,6 +30,9 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 		})
 	}
 }
+
+// firstSeeds is for a scenario that usually runs on the seeds below usual. It runs on that many more as -seeds is raised.
+func firstSeeds(usual uint64) uint64 { return max(usual, usual**seeds/usualSeeds) }
 
 func runFaults(t *testing.T, seed uint64) *world {
 	w := newWorld(t, seed)
