@@ -1,5 +1,7 @@
 # A host that was moved to another region took its clients backward
 
+**Open.** It is fixed for clients that knew the host before its move, and open for those that did not.
+
 **How it showed.** A host of europe was started again under its name and address, on an empty folder, in a region that was behind.
 A `Host`, a scan and a `Reader` of europe then all got an older version of a row from it.
 
@@ -15,3 +17,4 @@ A folder names its region, but an empty one cannot. And no client checked where 
 **What is left.** A client that first meets the host in its new region is served that region's rows, which may be older than what the same name served to others before.
 Only the region in the answer tells the two apart. To prevent even that, every host on an empty folder would have to wait for all that was published before its start,
 which takes minutes on a full link, and for ever while the origin is out of reach. That was not built.
+`TestAHostThatIsMovedToAnotherRegionDoesNotGoBackwardForANewClient` shows it, and is expected to fail.
