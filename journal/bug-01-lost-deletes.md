@@ -31,3 +31,5 @@ A region that is two bounds behind a mass delete may have its session ended at e
 ## What was not kept
 
 Sparing the tombstones at or below a session's first horizon would end fewer sessions. But a receiver that never moves its frontier could then keep them in the sender's memory.
+
+**Found by** the review that made the list of known bugs.

@@ -19,3 +19,5 @@ that are on a stream.
 `test_a_mirror_that_was_left_in_an_outage_writes_over_no_later_publish`, `test_a_close_that_timed_out_writes_over_no_later_publish`.
 
 **Cost.** Leaving by an error can take 10 s in an outage, and a `close` that times out up to twice its timeout.
+
+**Found by** the review that made the list of known bugs.

@@ -35,3 +35,5 @@ thread last, so one that fails leaves nothing running.
 A flush's time grows with the model, and does not count toward its timeout. A change to a row is missed if its fingerprint
 stays the same. By arithmetic that chance is 2^-63 as a rule, and 2^-47 at worst. Nothing was run on a GPU, where the
 sweep copies up to 64 MiB a second to the CPU.
+
+**Found by** the review that made the list of known bugs.

@@ -16,3 +16,5 @@ later `close` raises.
 
 **Cost.** A trainer that is told to stop waits for as long as the origin is away. A second Ctrl-C ends the wait. If the
 first came in the middle of a step, the model is published as that left it.
+
+**Found by** the review that made the list of known bugs.

@@ -29,3 +29,5 @@ The digest is a row of its own, so a change of layout that keeps the size [is no
 rankers together. A dense table has one more row, of 128 weights, and `load_dense` makes two lookups. A ranker's module must
 have stand-ins for the embeddings that have tables. A tower that is edited without pause outside any step is published only
 by a flush, and the mirror warns of that after a minute.
+
+**Found by** the review that made the list of known bugs.

@@ -12,3 +12,5 @@ Each file's header has a checksum. An export reads the files that it finds throu
 and `TestAnExportThatGoesOnOverADamagedFileIsWhole`, which flips a bit in each byte of a file.
 
 **Cost.** An export needs a leader of group 0 that runs this release. One that is run again reads all that it had written, and does not go on from an earlier release's files.
+
+**Found by** the review that made the list of known bugs.

@@ -21,3 +21,5 @@ Without the fix it fails on 4 of its first 48 seeds, two of which CI runs. With 
 ## What it cost
 
 Nothing.
+
+**Found by** the review that made the list of known bugs.

@@ -55,3 +55,5 @@ The upgrade to protocol 3 cannot be spread over days: a node that has not been u
 ## What was not tried
 
 Guarding the proof again. The origin could stop proving once a relay reports a newer catalog than its own, but not if the region is cut off from the moment of the restore.
+
+**Found by** the review that made the list of known bugs.

@@ -21,3 +21,5 @@ as caught up with. It had that relay's rows, but "not found" is answered with th
 ## What it cost
 
 Such a host refuses until one of its relays has passed the override. Nothing was measured.
+
+**Found by** the review that made the list of known bugs.

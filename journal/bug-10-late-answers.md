@@ -14,3 +14,5 @@ the one that has run further, because the first stops while a machine is suspend
 
 **Cost.** A new field in both answers. A step of a client's wall clock can fail the lookups that are in flight.
 A host of an earlier release sends no such field, which reads as a bound that is off: upgrade the hosts too.
+
+**Found by** the review that made the list of known bugs.

@@ -11,3 +11,5 @@ Epochs are versions of group 0, so the one that `OpenWriter` takes is above it.
 
 **Cost.** One more field in a checkpoint. An open that is held up while 16,384 later writers come and go is refused, and must take a new epoch.
 Writers that an earlier release has already forgotten are not covered.
+
+**Found by** the review that made the list of known bugs.

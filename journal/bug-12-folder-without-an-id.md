@@ -11,3 +11,5 @@ It starts empty and is filled by its peers. The file stays until the node first 
 
 **Cost.** In an upgrade from before ids, each relay and host is filled once more, and needs room for its rows twice until the old files are deleted. Relays that are upgraded one at a time fill from their siblings.
 This does not reach a node that still runs the old release, nor an origin node's folder.
+
+**Found by** the review that made the list of known bugs.

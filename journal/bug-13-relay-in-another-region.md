@@ -9,3 +9,5 @@
 **Tests.** `TestARelaysFolderIsRefusedInAnotherRegion`, `TestAFolderKeepsTheFirstRegionThatItIsGiven`.
 
 **Cost.** A new field in `IDENTITY`, which earlier releases ignore. A relay that is moved in the very restart that upgrades it is not noticed, nor is one whose `IDENTITY` is damaged too.
+
+**Found by** the review that made the list of known bugs.

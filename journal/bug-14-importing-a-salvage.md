@@ -22,3 +22,5 @@ Earlier releases refuse the new manifest. A salvage that an earlier release wrot
 for two log entries for each 512 KiB of salvaged rows; that was not measured. A delete that only the lost history had is not made again.
 
 **Not built.** A condition on each row's version, checked as the entry is applied. Members drop tombstones at different times, so they could have decided differently.
+
+**Found by** the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Tests.** `TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog`, `TestRestoresAndOverrides`.
 
 **Cost.** The absent member takes a snapshot when it returns, even if the override lost nothing.
+
+**Found by** the review that made the list of known bugs.

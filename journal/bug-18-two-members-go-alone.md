@@ -10,3 +10,5 @@ Only if exactly one would act is that one told to. Its era and the override's en
 **Tests.** `TestAnOverrideWaitsUntilTheRunningMembersHearEachOther`, `TestAnOverrideHasAtMostOneNodeAct`, `TestAnOverrideThatIsCutShortIsRecordedOrHasNotHappened`, `TestRestoresAndOverrides`, and the audit's `override-early`.
 
 **Cost.** A new call, and the command refuses while a node of an earlier release is up. Two running nodes that cannot reach each other block it until one is stopped.
+
+**Found by** the audit, for the list of known bugs.

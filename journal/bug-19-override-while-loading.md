@@ -9,3 +9,5 @@
 **Tests.** `TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads`, `TestAnOverrideKeepsTheRowsOfAMemberThatIsStillLoading`, `TestAnOverrideWaitsForANodeThatIsRunningAndSilent`.
 
 **Cost.** A paused node looks the same, and blocks an override until it is resumed or killed. The command says so.
+
+**Found by** the review that made the list of known bugs.

@@ -11,3 +11,5 @@ If the two happen to have no leader when the cut heals they still give way, but 
 **Tests.** `TestAnOverrideBehindACutKeepsWhatTheMajorityAcknowledges`, `TestAWorkingGroupOverrulesAMemberThatWentOnAloneBehindACut`, `TestRestoresAndOverrides`.
 
 **Cost.** The lone node takes a snapshot.
+
+**Found by** the review that made the list of known bugs.

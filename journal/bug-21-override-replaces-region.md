@@ -18,3 +18,5 @@ For a group with no leader the first run always refuses then, since the operator
 The operator must delete the folders.
 
 **Left.** Importing a salvage brings back writes, but not deletes.
+
+**Found by** the review that made the list of known bugs.

@@ -16,3 +16,5 @@ and `TestAMemberWithAForgedCheckpointIsOutvoted`.
 
 **Cost.** One more copy of the group on that disk, and one partition in memory while it is merged. A node that has no room exits, and keeps its member.
 The rows come back under new versions. Entries that were never acknowledged may come back with them, even a fenced trainer's, if nothing has written those rows since.
+
+**Found by** the review that made the list of known bugs.

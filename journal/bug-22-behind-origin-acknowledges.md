@@ -21,3 +21,5 @@ And the wait after a start was 3 s at first. In the audit's `restore-aside`, on 
 Reads were not refused at first, and `newer-folders` got the backup's rows from them.
 
 **Left.** With one witness, or with none in reach, publishes go on. That is the price of letting no single relay stop them.
+
+**Found by** the review that made the list of known bugs.

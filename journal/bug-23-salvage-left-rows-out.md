@@ -13,3 +13,5 @@ It now opens the data folders read-only, so a volume that has gone read-only can
 `TestMergedCopiesHaveTheNewestStateThatAnyKnows`, `TestOnlyCopiesOfOneHistoryAreMerged`, `TestAVolumeThatHasBecomeReadOnlyCanBeSalvaged`.
 
 **Cost.** It reads every copy of a partition for each table, and has two in memory at a time where it had one. An interrupted salvage starts again.
+
+**Found by** the review that made the list of known bugs.

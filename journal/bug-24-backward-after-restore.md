@@ -22,3 +22,5 @@ A lying host can keep its shard's restarted nodes refusing if both relays restar
 
 **Left.** [No design can see a loss that nobody knows of](bug-restore-that-nobody-knows-of.md). Two narrower windows remain. `known` trails what was served by a second or two.
 And a relay that is already restored does not listen to a host, so it goes backward if it became ready before that host could reach it.
+
+**Found by** the audit, for the list of known bugs.

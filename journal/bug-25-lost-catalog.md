@@ -19,3 +19,5 @@ A change of shape hides a region's rows, so it waits while a group knows that it
 **Not taken.** Giving the catalog group 0's era was the first idea. But a restore that loses only an edit needs no override, so no era begins. And a higher era would replace the relays too, which is [bug 31](bug-31-replaced-relays-return.md).
 
 **Limits.** A region that is cut off keeps the lost catalog until it is connected again. A lost catalog that is older than the origin's last 64 is replaced without being read.
+
+**Found by** the review that made the list of known bugs.

@@ -13,3 +13,5 @@ The entry has a new word of flags for this. Without it, the replay of an older l
 **Cost.** Every trainer must be restarted after an override, which the documents already asked for. An earlier release cannot apply the new entry, so upgrade all origin nodes before an override.
 
 **Left.** If group 0 is not among the groups overridden, an opening that was held up on its way since before the loss is still taken by a group that has lost the writer's later ones.
+
+**Found by** the review that made the list of known bugs.

@@ -14,3 +14,5 @@ A node of an earlier release ignores a history of over 256 terms.
 
 **Left.** If the rolled-back machines' clocks go through the lost seconds again while the region is away, and the group issues the very version of the relay's last mark, nothing shows.
 That needs a hash of the log in every mark, which was not built. Only the origin checks the runs, so in such a rollback a host that is ahead of emptied relays is not noticed once the versions have passed it.
+
+**Found by** the review that made the list of known bugs.

@@ -10,3 +10,5 @@ A torn seal is ignored. An earlier release reads a seal as the state of a group 
 **Tests.** `TestAnEmptyMemberAndOneThatLostALogFileMakeTheGroupWait`, `TestALogThatHasLostItsNewestSegmentsIsDamaged`.
 
 **Cost.** 35 bytes and one more fsync for each segment. A segment that an earlier release closed has no seal.
+
+**Found by** the review that made the list of known bugs.

@@ -12,3 +12,5 @@ And `freshet replace` did not find a learner that had left the file.
 **Tests.** `TestAnOverrideRescuesAGroupThatLostAVoterAsItsLearnerCaughtUp`, `TestAFollowerLearnsOfAPromotionFromThePromotedMember`, `TestALearnerHasASeat`.
 
 **Cost.** None measured. If only the lost leader knew that the promotion was committed, the group still needs an override.
+
+**Found by** the review that made the list of known bugs.

@@ -13,3 +13,5 @@ If the origin has meanwhile let other relays take over, those stay, and the lost
 **Cost.** One more field in the catalog.
 
 **Limits.** If no node of the region has the lost catalog any more, the origin cannot know of the change, and makes it again as [for relays that are all lost](../docs/relays.md#replace-a-relay).
+
+**Found by** the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Tests.** `TestAMemberRestoredFromBeforeItsOverrideCatchesUp`, `TestRestoresAndOverrides`.
 
 **Cost.** None.
+
+**Found by** the review that made the list of known bugs.

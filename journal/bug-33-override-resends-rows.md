@@ -9,3 +9,5 @@
 **Tests.** `TestASessionThatOpensInTheMiddleOfAnOverrideIsSentNoRowAgain`, `TestAnOverrideSendsNoKeptRowOnNinetySeeds`.
 
 **Cost.** For that time such receivers get no new rows from that relay, and a host that restarts on its checkpoint waits. Their frontiers could not have moved anyway.
+
+**Found by** the review that made the list of known bugs.

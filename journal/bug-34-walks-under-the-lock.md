@@ -58,3 +58,5 @@ A large copy that lowers its ceiling starts over even if no row was above it.
 - A pass over the index, when the damaged part of a row is the leading half of its key.
 - A drop that leaves newer rows in its table. A copy hears of a drop before any such row, so no ordinary drop does.
 - The sorting of `top-k`, a policy that is kept only for comparison.
+
+**Found by** the review that made the list of known bugs.

@@ -16,3 +16,5 @@ unsigned difference was charged as 1.8e19 bytes. The window forgot them after 10
 `TestNoReadingOfACounterStopsALink` is its twin in CI, and takes milliseconds.
 
 **Cost.** None measured. A reading that is far too high still shuts the link for up to two windows, which is the safe way to be wrong.
+
+**Found by** the review that made the list of known bugs.

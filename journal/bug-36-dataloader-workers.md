@@ -21,3 +21,5 @@ a second one thread made 200 to 450 publishes in 8 s, against 640 to 780.
 
 **What failed.** Leaving an explicit `GRPC_ENABLE_FORK_SUPPORT=1` in force, and closing connections for each fork: the program
 hung. So it is overridden, or refused if `grpc` was imported with it.
+
+**Found by** the review that made the list of known bugs.

@@ -26,3 +26,5 @@ With `-heavy`: `TestAnOriginNodeHoldsSixHundredTables` and `TestAClusterHoldsTen
 
 A kernel before Linux 6.1 no longer makes huge pages of a smaller slab in the background. The first 2 MB of a slab stay in small pages. The effect on lookups was not measured.
 Address space, but no memory, stays with the process after a drop.
+
+**Found by** the review that made the list of known bugs.

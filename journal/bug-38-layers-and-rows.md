@@ -22,3 +22,5 @@ Inside a region, where there is no budget, layers had always gone first. The two
 ## What it cost
 
 On a full link, a layer that is published often is less fresh than it was. A layer still has only its sender's share of a link, and `freshet plan` still does not count layers.
+
+**Found by** the review that made the list of known bugs.

@@ -33,3 +33,5 @@ or the first after a start, or if an earlier release let the log be pinned. The 
 
 - Copying at the end of a round, and only for members with no write on its way. A busy follower always has one, and its checkpoint stops a little short of the round's segment. So on 2 of 30 seeds a full disk had nothing to delete.
 - Deleting at the start, and then rejoining at once. Catching up filled the room before the first checkpoint was written.
+
+**Found by** the review that made the list of known bugs.

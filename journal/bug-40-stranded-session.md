@@ -30,3 +30,5 @@ The sender does not watch a session under the `top-k` policy, which holds rows b
 ## What failed
 
 Counting silence by the clock alone also ended every session of a node that had been paused.
+
+**Found by** the review that made the list of known bugs.

@@ -11,3 +11,5 @@ Each member also reports whom it follows, and status believes it about a leader 
 **Test.** `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther`.
 
 **Cost.** For the second or two until its followers notice, status names a leader that has died.
+
+**Found by** the review that made the list of known bugs.

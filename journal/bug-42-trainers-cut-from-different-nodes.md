@@ -14,3 +14,5 @@ Comparing sets of clients was the other way. It fails with three trainers that e
 **Tests.** `TestTwoTrainersThatEachMissAnotherOriginNodeCanPublish`, `TestATrainerThatIsGivenHostNamesMakesNoOriginNodeSick`, and for Python `test_a_trainer_publishes_through_a_node_that_reaches_the_leader`.
 
 **Cost.** Three new fields in the API, which older clients ignore. Rows that are passed on cross the training site twice. Reads, exports and drops still need the leader itself.
+
+**Found by** the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `TestOneHostsBadAddressStopsNoReader`.
 
 **Cost.** None. The host itself still starts, and gets no lookups.
+
+**Found by** the review that made the list of known bugs.

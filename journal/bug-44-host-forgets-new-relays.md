@@ -9,3 +9,5 @@
 **Test.** `TestAHostThatMeetsAReplacedRelayStillFindsTheNewOnes`.
 
 **Cost.** A host that is not ready goes on asking relays that are gone, for up to a second each.
+
+**Found by** the review that made the list of known bugs.

@@ -26,3 +26,5 @@ After a lost note, one walk of the follower's backlog, in bounded steps.
 ## What was not kept
 
 Going by the newest note's frontier. A follower's floor for a row can be a little below its leader's, so by our reading that would walk the backlog at most notes, and drop rows that are still to be sent.
+
+**Found by** the review that made the list of known bugs.

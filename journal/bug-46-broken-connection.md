@@ -12,3 +12,5 @@ outside a short list for the origin's refusal of the oldest request.
 `TestEachPartGetsItsOwnAnswer`.
 
 **Cost.** An origin node's own internal error is now retried until the caller's timeout, and is not reported at once.
+
+**Found by** the review that made the list of known bugs.

@@ -12,3 +12,5 @@ are one consumer of its tracker, so whichever reads the lookups marks the rows o
 `test_two_mirrors_of_one_model_both_hear_of_its_lookups`.
 
 **Cost.** It uses more of the tracker's insides, which have been tested only with TorchRec 1.9.
+
+**Found by** the review that made the list of known bugs.

@@ -20,3 +20,5 @@ A relay with an old disk does hold two versions of a row for a while. What it ho
 ## What it cost, and what is left
 
 With an old disk and a tight `feeds.memory`, part of a refill now crosses the link. A lying host that sends its rows out of order can keep pages from being freed until the checks end, and so can still cause a second copy.
+
+**Found by** the review that made the list of known bugs.

@@ -21,3 +21,5 @@ With `-heavy`: `TestARelayGoesOnAnsweringWhileItsSiblingStartsEmpty`, whose slow
 ## What it cost
 
 `Subscribe` has a new field, of one to five bytes for each table. An older release ignores it. An empty sibling's comparison now takes as many messages as a full one's.
+
+**Found by** the review that made the list of known bugs.

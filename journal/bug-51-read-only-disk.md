@@ -9,3 +9,5 @@
 **Test.** `TestARelayAndAHostStartOnAFolderThatHasBecomeReadOnly`.
 
 **Cost.** None was seen. An origin node still exits if it cannot write its log.
+
+**Found by** the review that made the list of known bugs.

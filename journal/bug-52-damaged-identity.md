@@ -9,3 +9,5 @@
 **Tests.** `TestAnOriginNodeRejoinsWithAFlippedBitInItsIdentityFile`, and `TestOnlyItsOwnerClaimsAFolderWithAFlippedBitInItsIdentity`, which flips every bit.
 
 **Cost.** None. If both lines are damaged, the node still exits and says to delete the file.
+
+**Found by** the review that made the list of known bugs.

@@ -12,3 +12,5 @@ apart from everybody else's. Each gets 16 KiB, 64 calls and 10 seconds, and 32 K
 **Tests.** `TestAStrangersUnreadRefusalsTakeLittleMemory`, `TestAStrangerGetsAFewKilobytesAndAFewSeconds`, and the refusals in `TestAllThatIsHeldForACallerIsBounded`.
 
 **Cost.** A client that has forgotten its certificate is told so on its first calls, and is then disconnected, so some later calls fail with `UNAVAILABLE`. The CPU is under bug 57.
+
+**Found by** the review that made the list of known bugs.

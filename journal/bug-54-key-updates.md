@@ -17,3 +17,5 @@ TLS could do so because the reading goroutine was allowed to write until the hel
 `TestAGreetingThatDripsIsEnded` and `TestALargeHandshakeIsNotBuffered` each show one part.
 
 **Cost.** A node's chain of certificates must fit in about 28 KiB. Those of `freshet certs` take under 1 KiB.
+
+**Found by** the review that made the list of known bugs.

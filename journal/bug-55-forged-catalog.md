@@ -22,3 +22,5 @@ If the authority is retired while a region is cut off, hosts that restart there 
 The catalog names the last 1,024 relays that have left each region, and none that left under an earlier release. Listing such a relay and removing it again records it.
 
 **Tried first.** Feeding only listed relays is simpler. But a relay that only a lost catalog lists could then not show a restored origin that it is behind.
+
+**Found by** the review that made the list of known bugs.

@@ -20,3 +20,5 @@ At first a closed connection kept its calls, and so its lookups' buffers, which 
 
 **Cost.** A host answered 0.80 million rows for each CPU second in batches of 100 (0.77 to 0.87), against 0.88 before (0.83 to 0.97). In batches of 5,000 it was 1.61 against 1.59.
 That is the median of four runs of each, in turn, of `freshet-lab serve --parts cost --size 256MB --rounds 1`. Publishes that wait in a stream's window now count toward the 1 GiB, so an overloaded origin node may cancel some. Both clients retry those.
+
+**Found by** the review that made the list of known bugs.

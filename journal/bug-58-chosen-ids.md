@@ -25,3 +25,5 @@ Taking a dense layer out of a backlog was linear in the layers that wait, so man
 
 A lookup tests one more pointer. Chosen keys still cost more than others, by a bounded factor.
 The sweep of tombstones, the digests of members and the checks of a refill take a range of keys at a time, so a crowded range is one long step for them. That is linear in its rows.
+
+**Found by** the review that made the list of known bugs.

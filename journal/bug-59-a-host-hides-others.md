@@ -11,3 +11,5 @@ And it lists every host that is connected, with a number after a name that is ta
 **Tests.** `TestAHostCannotHideOtherHostsFromReaders`, `TestAHostCannotEndAnotherHostsFeeds`, `TestAHostUnderAnothersNameDoesNotReplaceItsListing`.
 
 **Cost.** After a host has lost power, its old session stays for up to 4 s beside the new one, and the host is counted twice. A thief can still offer itself to its own region's readers, and lie to them.
+
+**Found by** the review that made the list of known bugs.

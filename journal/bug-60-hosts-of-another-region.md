@@ -11,3 +11,5 @@ Python's gRPC does not show a client the certificate. So relays and hosts now al
 
 **Cost.** Before a Python reader of this release can use a region, its relays and hosts need new certificates: run `freshet certs` again, and copy the folders. The error says so, and no restart is needed.
 A reader whose only given address is in a thief's hands from the start still follows that thief's region.
+
+**Found by** the review that made the list of known bugs.

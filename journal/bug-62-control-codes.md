@@ -10,3 +10,5 @@ in each text of each answer and error, and the Python client in its errors.
 **Tests.** `TestAHostWritesNoControlCodesToTheOperatorsTerminal`, `test_what_a_host_says_reaches_no_terminal_with_control_codes`.
 
 **Cost.** A text in an answer can no longer have several lines.
+
+**Found by** the review that made the list of known bugs.

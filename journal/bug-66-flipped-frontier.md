@@ -24,3 +24,5 @@ Counting floors again is one pass over a backlog under the copy's lock, and happ
 
 **Still unchecked** are the rest of a feed's belief (which rows wait or are spilled, the version that the receiver holds, the frontier that it claimed),
 a session's record of its sender's horizon, and the times of pings, from which marks are counted back.
+
+**Found by** the review that made the list of known bugs.

@@ -10,3 +10,5 @@ They list it, and it leaves them when one of its own is back. Neither client had
 **Tests.** `TestAShardThatLosesBothRelaysIsStillReadFromItsPlainHosts`, `TestAReaderKeepsAReadyHostWhoseRelaysAreDown`.
 
 **Cost.** Two idle connections for each such host. A reader that starts in the first seconds after the loss fails that shard's rows until its next refresh.
+
+**Found by** the review that made the list of known bugs.

@@ -11,3 +11,5 @@ Leaving out just the one partition that a refusal names would have taken a round
 **Tests.** `TestALookupGetsEveryRowThatSomeHostCanAnswerFor`, `test_a_lookup_gets_every_row_that_some_host_can_answer_for`, and the audit's `halves` and its checker `partial`.
 
 **Cost.** One more field in `NotReady`, which older clients ignore. A host that refuses looks at each of its partitions.
+
+**Found by** the audit, for the list of known bugs.

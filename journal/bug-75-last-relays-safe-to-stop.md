@@ -9,3 +9,5 @@
 **Test.** `TestStatusCallsNoRelaySafeToStopWhileItsReplacementsAreDown`. No test has a sick replacement.
 
 **Cost.** A relay's report names its region.
+
+**Found by** the review that made the list of known bugs.

@@ -24,3 +24,5 @@ In the second, a region that had not restarted refused twice meanwhile, for 9 s 
 
 A change of route may wait for one layer. A session that ends for a fault still loses its part of a layer.
 The scenario has little margin. One layer takes up to 30 s of its sender's whole share, and an origin node cannot borrow the share of one that has no layers to send.
+
+**Found by** the audit, for the list of known bugs.

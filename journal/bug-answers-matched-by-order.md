@@ -16,3 +16,5 @@ stream, and the origin repeats their versions. Both also do so when a stream has
 
 **Cost.** A new field in the protocol, of a few bytes an answer. With an origin of an earlier release, which leaves it
 zero, the clients still go by order. An origin that takes over 10 s to answer is sent up to 16 MiB a group again.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

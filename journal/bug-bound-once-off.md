@@ -11,3 +11,5 @@ So one use of `bound: off`, which the runbook suggests for an outage, made every
 
 **What remains, by design.** Relays that are lost while the bound is off, or before they hear of its return, may only be cut off, and would vouch for old rows without limit. Nothing but the operator's word can rule that out.
 The operator gives it by keeping one of their names, as status says.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

@@ -9,3 +9,5 @@
 **Test.** `TestAPublishThatIsDeniedBeforeItFindsALeaderFails`.
 
 **Cost.** None was seen.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

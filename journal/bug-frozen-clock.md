@@ -6,3 +6,5 @@
 A stopped process and a suspended machine are not affected, since their boot clock runs on.
 
 **Test.** `TestAHostThatWasFrozenWithItsClockServesNothingPastTheBound` is marked as expected to fail.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

@@ -18,3 +18,5 @@ A folder names its region, but an empty one cannot. And no client checked where 
 Only the region in the answer tells the two apart. To prevent even that, every host on an empty folder would have to wait for all that was published before its start,
 which takes minutes on a full link, and for ever while the origin is out of reach. That was not built.
 `TestAHostThatIsMovedToAnotherRegionDoesNotGoBackwardForANewClient` shows it, and is expected to fail.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

@@ -7,3 +7,5 @@
 ranker must give the trainer's.
 
 **Test.** `test_the_stand_ins_renormalise_as_pytorchs_do`. **Cost.** None.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

@@ -10,3 +10,5 @@ If the folder has one more write, it knows of the commit, and [stays out](bug-17
 Setting aside every member whose tail is overwritten would mend all, at the price of a snapshot after most crashes of a leader. Recording in the log that a term followed a restart of every member would narrow that, and is not built.
 
 **Test.** `TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted`, which is expected to fail.
+
+**Found by** the author of the fixes for rescues.

@@ -12,3 +12,5 @@ The disk that had both came back, was merged, and its folder was removed. Import
 **Cost.** Those rows take a new version, or a tombstone, though the import counts them as `UNCHANGED`.
 
 **Left.** A salvage carries no deletes. So of two that are imported one after the other, the older can still add a row that the newer knew to be deleted. Salvaging their folders together avoids that.
+
+**Found by** a reviewer of the fixes for rescues.

@@ -10,3 +10,5 @@ Both histories acknowledge if the members that were left out are started on thei
 **Test.** `TestAnOverridesHigherVersionsSupersedeNoLaterWrite`.
 
 **Cost.** If the lost leader's clock was ahead, rows that the origin writes again within that time are in doubt too. Where both histories wrote a row, clocks still decide.
+
+**Found by** a reviewer of the fixes for rescues.

@@ -27,3 +27,5 @@ If the sibling dies before it has sent those rows, they cross the link. Nothing 
 ## What was not kept
 
 Not vouching for the base of a waiting tombstone. That misses a row that was deleted and then written again.
+
+**Found by** a developer who was reading the code of refills.

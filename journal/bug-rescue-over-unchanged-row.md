@@ -10,3 +10,5 @@ The disk returned, and its delete was merged over that publish. An import of a s
 **Test.** `TestASalvagedRowIsJudgedFromTheFork`, in the two cases about a row's own bytes.
 
 **Cost.** After an override each row of a rounded table crosses the links once more when it is next published, even if its bytes are the same. That was not measured.
+
+**Found by** the audit.

@@ -10,3 +10,5 @@ an empty folder may cost only time. Every disk, process and message that they ca
 Only a record outside the cluster could tell the two apart. One folder that knows is enough, if its node can reach the origin or the restarted relays in time.
 
 **Test.** `TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone` is marked as expected to fail. Its control keeps one relay's folder, and passes.
+
+**Found by** the author of the fix for bug 24.

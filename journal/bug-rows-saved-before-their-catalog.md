@@ -10,3 +10,5 @@ That relay would import rows above its floor, and a restarted host could then go
 **Cost.** After a change of the catalog, the next write waits for one small file to be synced.
 
 **Limits.** If that file is damaged, the relay has no catalog. It then feeds no other region until some mark has reached it, which comes with its sender's catalog.
+
+**Found by** a developer who was reading the code of the catalog.

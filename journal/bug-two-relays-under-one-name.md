@@ -11,3 +11,5 @@
 **Why the rest is open.** The host is empty, and the old relays have heard nothing since the cut, so nothing that it can reach differs from an ordinary cut, in which it must answer.
 The new process would have to wait instead, until a sibling confirms the move or the bound has passed. A change of name does just that, and is safe.
 Keeping the name is how an operator says that the old process is dead, and is the only way to skip that wait. To close this, a move would have to count as a change of name, and that word be given some other way. That was not built.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.

@@ -11,3 +11,5 @@ A member of an earlier release sits such a round out.
 **Cost.** One pass over the receipts in each round: at most 25 MB, by arithmetic.
 
 **What it does not do.** Between rounds a receipt has no checksum of its own. The highest forgotten epoch is not compared, since checkpoints of earlier releases lack it.
+
+**Found by** the review that made the list of known bugs, as a lead without a test.
