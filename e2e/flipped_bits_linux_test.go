@@ -21,10 +21,9 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// flipIndex flips one bit in a user's entry of a node's index: 32 bits of slot, and then the key's leading 32.
+// flipIndex flips one bit in a user's entry of a node's index: 32 bits of slot and parity, and then the key's leading 32.
 // Go may have left dead copies of the entry behind, which are flipped too.
 func (c cluster) flipIndex(node *local.Process, id uint64, bit int) {
 	c.t.Helper()
@@ -55,10 +54,7 @@ func lowestSetBit(id uint64) (bit int) {
 }
 
 func TestAFlippedBitInAHostsIndexHidesNoRow(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
-	for name, bit := range map[string]int{"slot": 0, "key": lowestSetBit(7)} {
+	for name, bit := range map[string]int{"slot": 0, "another slot": 1, "key": lowestSetBit(7)} {
 		t.Run(name, func(t *testing.T) {
 			c, trainer := startWithUsers(t)
 			host, want := c.Hosts[0], trainer.latest(rowName{"users", 7})
@@ -81,9 +77,6 @@ func TestAFlippedBitInAHostsIndexHidesNoRow(t *testing.T) {
 }
 
 func TestAFlippedBitInALeadersIndexHidesNoRow(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, trainer := startWithUsers(t)
 	leader, want := c.leaderOf(groupOfUser(7)), trainer.latest(rowName{"users", 7})
 	c.flipIndex(leader, 7, 0)

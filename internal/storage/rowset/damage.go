@@ -14,7 +14,8 @@ import (
 // Memory flips bits. So whatever serves, sends, saves or compares a row gets it from Read, and
 // asks Damaged before it lets the result out. There are two checks. The row's checksum shows any
 // bit that flipped in the store. The ceiling shows a version that cannot have been published, even
-// if it has a good checksum.
+// if it has a good checksum. A table also checks its index, so a row that was not found
+// does not exist, unless the set is Damaged afterwards.
 
 // ErrDamaged says that work was given up because of a damaged row.
 var ErrDamaged = errors.New("a row in memory is damaged")
@@ -66,7 +67,6 @@ func (s *Set) CheckArrived(table *Table, rows []row.Row, sums []row.Sum, ceiling
 func (s *Set) CheckLeaving(table *Table, leaving row.Row) {
 	slot, present := table.Find(leaving.Key)
 	if !present {
-		s.Get(table, leaving.Key) // which finds the row, if its own key has flipped
 		s.damage.found.Store(true)
 		return
 	}
@@ -75,6 +75,7 @@ func (s *Set) CheckLeaving(table *Table, leaving row.Row) {
 	}
 }
 
+// note takes store.NoSlot for damage to the table's index.
 func (d *damage) note(table *Table, slot store.Slot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -130,21 +131,28 @@ func (s *Set) ContinueSearch() {
 	}
 }
 
-// DiscardDamaged removes the rows that have failed a check, calling forget for each first, and
-// returns how many there were. Nobody knows which keys and versions they had, so the set no longer
+// DiscardDamaged removes the rows that have failed a check, calls forget for each, and
+// returns how many there were. It rebuilds the indexes that are damaged. Nobody knows which keys and versions they had, so the set no longer
 // claims to hold every change up to any version: it is like one part way through its first load.
 func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
 	for _, table := range s.tables {
 		table.SetDropped(s.DroppedAt(table)) // if that is too low, the next session tells of the drop again
-		slots := s.damage.slots[table]
-		if len(slots) == 0 {
+		slots, damaged := s.damage.slots[table]
+		if !damaged {
 			continue
 		}
+		slots = slices.DeleteFunc(slices.Clone(slots), func(slot store.Slot) bool { return slot == store.NoSlot })
 		for _, slot := range slots {
 			forget(table, slot)
 		}
-		table.Discard(slots)
-		rows += len(slots)
+		others := table.Discard(slots)
+		for _, slot := range others {
+			forget(table, slot)
+		}
+		rows += len(slots) + len(others)
+		if table.Dropped != 0 {
+			table.RemoveUpTo(table.Dropped) // a damaged index may have hidden rows from the drop
+		}
 	}
 	s.damage = damage{discards: s.damage.discards + 1}
 	s.Frontier, s.Horizon, s.Restamped, s.parity = 0, 0, 0, 0

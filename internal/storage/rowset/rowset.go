@@ -54,6 +54,7 @@ func (s *Set) Table(id row.Table) *Table {
 	table := s.byID[id]
 	if table == nil {
 		table = &Table{Table: store.NewTable(id), Number: uint32(len(s.tables))}
+		table.OnDamage(func(slot store.Slot) { s.damage.note(table, slot) })
 		s.tables = append(s.tables, table)
 		s.byID[id] = table
 	}
@@ -73,10 +74,6 @@ func (s *Set) Get(table *Table, key row.Key) row.Row {
 		found.Version = s.DroppedAt(table)
 		if slot, present := table.Find(key); present {
 			found = s.Read(table, slot)
-		} else {
-			for slot := range table.Candidates(key) {
-				s.Read(table, slot)
-			}
 		}
 	}
 	return s.Answer(found)

@@ -37,22 +37,85 @@ func (t *Table) Candidates(key row.Key) iter.Seq[Slot] {
 	}
 }
 
-// Discard is Remove for rows that may not be Intact. It trusts neither their
-// keys nor their tombstone flags, so a damaged key costs a pass over the whole index.
-// The slots must be in ascending order, each once.
-func (t *Table) Discard(slots []Slot) {
-	t.writes++
-	t.index.removeSlots(slots)
-	for _, slot := range slots {
-		t.records.Free(uint32(slot))
-		t.live[slot/64] &^= 1 << (slot % 64)
-		if t.id.Dense() {
-			t.layerBytes -= int64(len(t.layers[slot]))
-			t.layers[slot] = nil
+func (t *Table) checkCandidates(key row.Key) {
+	for slot := range t.Candidates(key) {
+		if !t.Intact(slot) {
+			t.index.onDamage(slot)
 		}
+	}
+}
+
+// OnDamage sets the function that hears of damage which a search, a scan or a change has met. It is given
+// the slot of a damaged row, or NoSlot for the index. Reads may call it together. From then
+// on any row may seem to be absent, until Discard has been called.
+func (t *Table) OnDamage(report func(Slot)) { t.index.onDamage = report }
+
+// Discard is Remove for rows that may not be Intact, each given once. It trusts neither their keys nor their tombstone flags.
+//
+// If the index is damaged, or one of those keys is, it rebuilds the index, which reads every row.
+// It then also removes the other rows that are not Intact, and returns their slots.
+func (t *Table) Discard(slots []Slot) (others []Slot) {
+	t.writes++
+	for _, slot := range slots {
+		t.index.remove(slot)
+		t.erase(slot)
+		t.records.Free(uint32(slot))
+	}
+	if t.index.damaged.Load() || t.restamped != t.restampedCopy {
+		others = t.rebuildIndex()
 	}
 	t.tombstones = t.index.count
 	for _, word := range t.live {
 		t.tombstones -= bits.OnesCount64(word)
 	}
+	return others
+}
+
+// erase gives a slot the version zero, by which rebuildIndex knows that it holds no row.
+func (t *Table) erase(slot Slot) {
+	binary.LittleEndian.PutUint64(t.records.At(uint32(slot))[versionOffset:], 0)
+	t.live[slot/64] &^= 1 << (slot % 64)
+	if t.id.Dense() {
+		t.layerBytes -= int64(len(t.layers[slot]))
+		t.layers[slot] = nil
+	}
+}
+
+// rebuildIndex makes the index and the list of free slots again from the records. It returns the slots whose rows it
+// gave up: those that are damaged, and the older of two that have one key, since a row that was hidden may have been inserted again.
+func (t *Table) rebuildIndex() (lost []Slot) {
+	changes := t.index.changes
+	t.index = newIndex(&t.records, t.index.onDamage)
+	t.index.changes = changes + 1
+	for slot := range Slot(t.records.Len()) {
+		r := t.Row(slot)
+		if !t.inUse(slot) {
+			continue
+		}
+		if !t.Intact(slot) {
+			lost = append(lost, slot)
+			continue
+		}
+		if twin, twice := t.Find(r.Key); twice {
+			if t.Row(twin).Version >= r.Version {
+				lost = append(lost, slot)
+				continue
+			}
+			lost = append(lost, twin)
+			t.index.remove(twin)
+		}
+		t.index.insert(r.Key, slot)
+	}
+	for _, slot := range lost {
+		t.erase(slot)
+	}
+	t.records.relistFree(func(number uint32) bool { return !t.inUse(Slot(number)) })
+	if t.restamped != t.restampedCopy {
+		t.restamped, t.restampedCopy = 0, 0 // no row was Intact, so none is left
+	}
+	return lost
+}
+
+func (t *Table) inUse(slot Slot) bool {
+	return binary.LittleEndian.Uint64(t.records.At(uint32(slot))[versionOffset:]) != 0
 }

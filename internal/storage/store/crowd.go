@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -34,48 +33,25 @@ func (s *segment) covering(key row.Key) *segment {
 	return s.crowd.segments[s.crowd.place(key)]
 }
 
-// members returns the segments that have the entries of one in the directory.
-func (s *segment) members() []*segment {
-	if s.crowd == nil {
-		return []*segment{s}
-	}
-	return s.crowd.segments
-}
-
 func (x *index) segmentOf(key row.Key) *segment { return x.directory[x.place(key)].covering(key) }
-
-// bounds returns the lowest and highest keys that a key's segment covers.
-func (x *index) bounds(key row.Key) (first, last row.Key) {
-	s := x.directory[x.place(key)]
-	rest := row.Key(math.MaxUint64) >> s.depth
-	first, last = key&^rest, key|rest
-	if s.crowd == nil {
-		return first, last
-	}
-	place := s.crowd.place(key)
-	if place+1 < len(s.crowd.firsts) {
-		last = s.crowd.firsts[place+1] - 1
-	}
-	return s.crowd.firsts[place], last
-}
 
 // cut replaces the segment of a key, which is of the greatest depth, by two that have half of its entries each.
 func (x *index) cut(key row.Key) {
 	holder := x.directory[x.place(key)]
 	if holder.crowd == nil {
-		first, _ := x.bounds(key)
 		whole := *holder
-		*holder = segment{depth: maxDepth, crowd: &crowd{firsts: []row.Key{first}, segments: []*segment{&whole}}}
+		*holder = segment{depth: maxDepth, crowd: &crowd{firsts: []row.Key{whole.first}, segments: []*segment{&whole}}}
 	}
 	c := holder.crowd
 	place := c.place(key)
 	s := c.segments[place]
 	entries := slices.DeleteFunc(slices.Clone(s.entries), func(e entry) bool { return e == vacant })
 	middle := x.middle(entries)
-	low, high := newSegment(maxDepth, entries[:middle]), newSegment(maxDepth, entries[middle:])
+	firstHigh := x.key(entries[middle].slot())
+	low, high := newSegment(maxDepth, s.first, firstHigh-1, entries[:middle]), newSegment(maxDepth, firstHigh, s.last, entries[middle:])
 	x.bytes += low.bytes() + high.bytes() - s.bytes()
 	c.segments = slices.Replace(c.segments, place, place+1, low, high)
-	c.firsts = slices.Insert(c.firsts, place+1, x.key(entries[middle].slot()))
+	c.firsts = slices.Insert(c.firsts, place+1, firstHigh)
 }
 
 // middle returns where to cut some entries. It passes over a key that is out of order, since a bound

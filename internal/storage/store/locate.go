@@ -60,6 +60,9 @@ func locate(slots []Slot, tables []*Table, keys []row.Key) {
 	homes := make([]*entry, 0, locateBatch)
 	for i, key := range keys {
 		segments[i] = segments[i].covering(key)
+		if !segments[i].covers(key) {
+			segments[i] = &noSegment // Find will say so, if the index is damaged
+		}
 		if s := segments[i]; s.count > 0 {
 			homes = append(homes, &s.entries[s.home(prefixOf(key))])
 		}

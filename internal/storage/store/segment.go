@@ -4,21 +4,32 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// entry is a key's leading 32 bits, then its slot. With the prefix at hand,
-// probing, moving and splitting need not touch a record.
+// entry is a key's leading 32 bits, then 31 bits of slot, and then a bit that makes the parity even.
+// With the prefix at hand, probing, moving and splitting need not touch a record.
 type entry uint64
 
 // vacant is no entry. It sorts after all others, and no slab reaches its slot.
 const vacant entry = math.MaxUint64
 
-func prefixOf(key row.Key) uint32           { return uint32(key >> 32) }
-func newEntry(key row.Key, slot Slot) entry { return entry(prefixOf(key))<<32 | entry(slot) }
-func (e entry) prefix() uint32              { return uint32(e >> 32) }
-func (e entry) slot() Slot                  { return Slot(e) }
+// maxSlots is how many slots an entry can name.
+const maxSlots = math.MaxUint32 >> 1
+
+func newEntry(key row.Key, slot Slot) entry {
+	e := entry(prefixOf(key))<<32 | entry(slot)<<1
+	return e | entry(bits.OnesCount64(uint64(e))&1)
+}
+
+func prefixOf(key row.Key) uint32 { return uint32(key >> 32) }
+func (e entry) prefix() uint32    { return uint32(e >> 32) }
+func (e entry) slot() Slot        { return Slot(e) >> 1 }
+
+// flipped reports whether a bit of an entry, or of a vacancy, has flipped.
+func (e entry) flipped() bool { return bits.OnesCount64(uint64(e))&1 == 1 }
 
 // A segment is kept between these shares of its homes, in percent. Growing in
 // small steps keeps the index near ten bytes a row at every size. The gap must be
@@ -45,11 +56,33 @@ type segment struct {
 	depth   uint8
 	// crowd is nil, unless the entries have moved there; see crowd.go.
 	crowd *crowd
+	// first and last are the lowest and highest keys that it covers.
+	first, last row.Key
+	// check is what sum returned after the last change to any of its terms.
+	check uint64
+}
+
+// emptySegment covers every key.
+func emptySegment() *segment {
+	s := &segment{last: math.MaxUint64}
+	s.check = s.sum()
+	return s
+}
+
+// sum covers all that decides where a search looks.
+func (s *segment) sum() uint64 {
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(s.entries)))
+	return uint64(address) + uint64(len(s.entries)) + uint64(s.homes) + uint64(s.depth) + uint64(s.first) + uint64(s.last)
+}
+
+// covers reports whether this is the segment of a key, and can be searched.
+func (s *segment) covers(key row.Key) bool {
+	return s.first <= key && key <= s.last && s.check == s.sum()
 }
 
 // newSegment lays out the entries of from, which are in order, with room to spare.
-func newSegment(depth uint8, from []entry) *segment {
-	s := &segment{depth: depth}
+func newSegment(depth uint8, first, last row.Key, from []entry) *segment {
+	s := &segment{depth: depth, first: first, last: last}
 	for _, e := range from {
 		if e != vacant {
 			s.count++
@@ -65,6 +98,7 @@ func newSegment(depth uint8, from []entry) *segment {
 		}
 	}
 	s.pad(int(s.homes))
+	s.check = s.sum()
 	return s
 }
 
@@ -83,7 +117,7 @@ func (s *segment) home(prefix uint32) int {
 }
 
 func (s *segment) holds(position int, prefix uint32) bool {
-	return position < len(s.entries) && s.entries[position].prefix() == prefix && s.entries[position] != vacant
+	return 0 <= position && position < len(s.entries) && s.entries[position].prefix() == prefix && s.entries[position] != vacant
 }
 
 // search returns the first position, from the home of prefix on, that does not
@@ -114,32 +148,40 @@ func countBelow(entries []entry, target entry) int {
 }
 
 // guess returns the slot of the first entry from a prefix on, or NoSlot if there is none nearby.
+// It never follows a flipped entry, which may name a slot that holds no row.
 func (s *segment) guess(prefix uint32) Slot {
 	const near = 8
 	position := s.search(prefix)
 	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
-		if e != vacant {
+		if e != vacant && !e.flipped() {
 			return e.slot()
 		}
 	}
 	return NoSlot
 }
 
-func (s *segment) insert(position int, e entry) {
-	run := slices.Index(s.entries[position:], vacant)
-	if run < 0 {
-		run = len(s.entries) - position
-		s.entries = append(s.entries, vacant)
+// insert reports whether it moved a flipped entry. If that was a vacancy, others are now out of place.
+func (s *segment) insert(position int, e entry) (metFlipped bool) {
+	end := position
+	for ; end < len(s.entries) && s.entries[end] != vacant; end++ {
+		metFlipped = metFlipped || s.entries[end].flipped()
 	}
-	copy(s.entries[position+1:], s.entries[position:position+run])
+	if end == len(s.entries) {
+		s.entries = append(s.entries, vacant)
+		s.check = s.sum()
+	}
+	copy(s.entries[position+1:], s.entries[position:end])
 	s.entries[position] = e
 	s.count++
+	return metFlipped
 }
 
 // remove closes the gap by moving back the entries that were pushed past it.
-func (s *segment) remove(position int) {
+// It reports whether it met a flipped entry, in which case the gap may hide others.
+func (s *segment) remove(position int) (metFlipped bool) {
 	for ; position+1 < len(s.entries); position++ {
 		next := s.entries[position+1]
+		metFlipped = metFlipped || next.flipped()
 		if next == vacant || s.home(next.prefix()) > position {
 			break
 		}
@@ -147,6 +189,7 @@ func (s *segment) remove(position int) {
 	}
 	s.entries[position] = vacant
 	s.count--
+	return metFlipped
 }
 
 // halves divides the entries by the first bit that they need not share.
@@ -155,5 +198,6 @@ func (s *segment) halves() (low, high *segment) {
 	if middle < 0 {
 		middle = len(s.entries)
 	}
-	return newSegment(s.depth+1, s.entries[:middle]), newSegment(s.depth+1, s.entries[middle:])
+	lastLow := s.first + (s.last-s.first)/2
+	return newSegment(s.depth+1, s.first, lastLow, s.entries[:middle]), newSegment(s.depth+1, lastLow+1, s.last, s.entries[middle:])
 }

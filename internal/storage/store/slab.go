@@ -127,6 +127,16 @@ func (s *Slab) Free(number uint32) {
 	s.nextFree = number
 }
 
+// relistFree makes the list of free records again. A slab that is being retired is left with none.
+func (s *Slab) relistFree(isFree func(number uint32) bool) {
+	s.nextFree = noRecord
+	for number := range s.issued {
+		if s.retired == nil && isFree(number) {
+			s.Free(number)
+		}
+	}
+}
+
 // Retire gives up a record for good. Once all of a batch of neighbouring records have been, their memory is returned.
 func (s *Slab) Retire(number uint32) {
 	const batchBytes = 1 << 20

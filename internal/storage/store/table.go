@@ -52,7 +52,7 @@ type Table struct {
 // NewTable returns an empty table. Close returns its memory.
 func NewTable(id row.Table) *Table {
 	t := &Table{id: id, records: *NewSlab(valueOffset + id.Width() + checksumBytes)}
-	t.index = newIndex(&t.records)
+	t.index = newIndex(&t.records, func(Slot) {})
 	return t
 }
 
@@ -79,11 +79,20 @@ func (t *Table) Bytes() int64 {
 // Close empties the table. No value of a fixed-width row may be used afterwards.
 func (t *Table) Close() {
 	t.records.Close()
-	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records), writes: t.writes + 1}
+	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1}
 }
 
-// Find returns the slot of the row with that key.
-func (t *Table) Find(key row.Key) (Slot, bool) { return t.index.find(key) }
+// Find returns the slot of the row with that key. If a flipped bit may have hidden the row, it reports that; see OnDamage.
+func (t *Table) Find(key row.Key) (Slot, bool) {
+	s, position, found := t.index.seek(key)
+	if found {
+		return s.entries[position].slot(), true
+	}
+	if s.holds(position-1, prefixOf(key)) || s.holds(position, prefixOf(key)) {
+		t.checkCandidates(key)
+	}
+	return 0, false
+}
 
 // TellingBits returns a number of leading bits in which a key that is present differs from all others.
 func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
@@ -91,6 +100,9 @@ func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
 // Insert adds a tombstone of version zero, which is not Intact until it is Set. The key must be absent.
 func (t *Table) Insert(key row.Key) Slot {
 	slot := Slot(t.records.Allocate())
+	if slot >= maxSlots {
+		panic("store: 2^31 rows of one table in one partition; the cluster needs more partitions")
+	}
 	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
 	t.index.insert(key, slot)
 	if int(slot/64) == len(t.live) {
@@ -173,7 +185,7 @@ func (t *Table) Retire(slot Slot) {
 func (t *Table) unlist(slot Slot) {
 	t.Set(slot, 0, nil)
 	t.tombstones--
-	t.index.remove(t.index.key(slot))
+	t.index.remove(slot)
 }
 
 // RemoveUpTo forgets every intact row up to a version, and reports whether that was all
