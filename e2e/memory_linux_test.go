@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -167,6 +169,53 @@ func TestAHostServesNoFlippedBit(t *testing.T) {
 	c.must(host.Start())
 	c.awaitReadyz(host)
 	c.awaitUser(host, trainer, 20)
+}
+
+// forgeInMemory gives a user another value in a running node's store, under a good checksum, which follows the value.
+func (c cluster) forgeInMemory(node *local.Process, t *trainer, id uint64, value []byte) {
+	c.t.Helper()
+	sealed := func(record []byte) []byte {
+		return byteorder.LittleEndian.AppendUint32(bytes.Clone(record), uint32(xxh3.Hash(record)))
+	}
+	right := c.locate(node, t, id).contents
+	addresses, err := search(node.ID(), sealed(right))
+	c.must(err)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", node.ID()), os.O_RDWR, 0)
+	c.must(err)
+	defer memory.Close()
+	wrong := sealed(append(bytes.Clone(right[:valueBit/8]), value...))
+	for _, address := range addresses {
+		_, err := memory.WriteAt(wrong, address)
+		c.must(err)
+	}
+}
+
+func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
+	plan := smallest()
+	plan.Binary, plan.Dedicated = plainBinary, true // so that only the host can answer
+	c := start(t, plan)
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(4)}))
+	c.must(trainer.step(c.ctx))
+	c.awaitEqual(trainer)
+	c.forgeInMemory(host, trainer, 7, planted(5))
+
+	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
+	c.must(err)
+	mended := uint64(0)
+	for _, audit := range response.Audits {
+		mended += audit.HostRowsMended
+		if !audit.Complete || audit.RelayRowsMended > 0 {
+			t.Errorf("audit: %v", audit)
+		}
+	}
+	if mended != 1 {
+		t.Errorf("mended %d rows on hosts, want 1", mended)
+	}
+	if strings.Contains(host.Log(1000), "found damage in memory") {
+		t.Error("the forged row failed its checksum, so the comparison of values was not tested")
+	}
+	c.must(trainer.checkHost(c.ctx, host.Address, c.As(trust.Reader)))
 }
 
 func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/local"
@@ -49,41 +48,6 @@ func readCheckpoint(node *local.Process, name, label string) (contents []byte, e
 		return err
 	})
 	return contents, err
-}
-
-func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
-	plan := smallest()
-	plan.Dedicated = true // so that only the host can answer
-	c := start(t, plan)
-	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
-	right, wrong := client.Encode(nil, client.FP32, []float32{1, 2, 3, 4}), client.Encode(nil, client.FP32, []float32{1, 2, 3, 5})
-	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: right}))
-	c.must(trainer.step(c.ctx))
-	c.awaitEqual(trainer)
-	c.must(host.Stop())
-	c.forge(host, right, wrong)
-	c.must(host.Start())
-	reader := c.reader("europe")
-	c.await(func() error {
-		rows, err := reader.Lookup(c.ctx, "users", []uint64{7})
-		if err == nil && !bytes.Equal(rows.Value(0), wrong) {
-			t.Fatal("the forgery did not take, so there is nothing to mend")
-		}
-		return err
-	})
-
-	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
-	c.must(err)
-	mended := uint64(0)
-	for _, audit := range response.Audits {
-		if mended += audit.HostRowsMended; !audit.Complete || audit.RelayRowsMended > 0 {
-			t.Errorf("audit: %v", audit)
-		}
-	}
-	if mended != 1 {
-		t.Errorf("mended %d rows on hosts, want 1", mended)
-	}
-	c.must(trainer.checkHost(c.ctx, host.Address, c.As(trust.Reader)))
 }
 
 func TestATableIsAddedAndABadEditRefusedWithoutARestart(t *testing.T) {

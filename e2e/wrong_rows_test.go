@@ -11,15 +11,11 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // These tests plant a wrong value under good checksums, as a bit does that flips on its way into a store or a checkpoint.
 
 func TestAHostServesNoWrongRowThatItLoadedFromItsDisk(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
 	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(4)}))
@@ -33,11 +29,59 @@ func TestAHostServesNoWrongRowThatItLoadedFromItsDisk(t *testing.T) {
 	}
 }
 
+// Both relays load the wrong row, so they agree with each other, and they fill a host that has no disk of its own.
+func TestARegionServesNoWrongRowThatItsRelaysLoaded(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(4)}))
+	c.publishUsers(trainer, 1, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+	relays := c.Relays["europe"]
+	for _, relay := range relays {
+		c.must(relay.Stop())
+		c.forge(relay, planted(4), planted(5))
+	}
+	c.Hosts[0].Kill()
+	c.startAll(relays...)
+	c.startEmpty(c.Hosts[0])
+	for _, node := range c.Serving("europe") {
+		if rows := c.awaitUsers(node, []uint64{7}); !bytes.Equal(rows.Value(0), planted(4)) {
+			t.Errorf("[1 2 3 4] was published, and %s serves %v", node.Name, client.Decode(nil, client.FP32, rows.Value(0)))
+		}
+	}
+	for _, relay := range relays {
+		if mended := c.metric(relay, "freshet_rows_mended_total"); mended != 1 {
+			t.Errorf("%s mended %v rows, and one was forged", relay.Name, mended)
+		}
+	}
+}
+
+// Publishing the row again is the way out that `freshet status` names.
+func TestMembersThatDifferAnswerNoReadUntilTheRowIsPublishedAgain(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	_, forge := c.plant(trainer)
+	for _, node := range c.Origins {
+		node.Kill()
+	}
+	for i, node := range c.Origins {
+		forge(node, float32(5+i))
+	}
+	c.startAll(c.Origins...)
+	origin, err := client.DialOrigin(c.ctx, local.Addresses(c.Origins), c.As(trust.Trainer))
+	c.must(err)
+	defer origin.Close()
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	if rows, err := origin.Read(ctx, "users", []uint64{7}); err == nil {
+		t.Errorf("the origin answers a read with %v", rows)
+	}
+	c.must(trainer.publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(8)}))
+	c.awaitEqual(trainer)
+}
+
 // The origin knows that its members differ, and that it cannot tell which is right.
 func TestMembersThatDifferFeedNoRowThatWasNeverPublished(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c := start(t, smallest())
 	_, forge := c.plant(newTrainer(c.publisher("trainer")))
 	for _, node := range c.Origins {

@@ -71,4 +71,4 @@ So is each copy's ceiling. The audit raised one by a bit just before an election
 
 ## Not covered
 
-The index, the marks and a feed's backlog have no checksum. The index is 4% of a host's memory, and the rest far less. A flipped frontier is noticed only if it is above the ceiling.
+This left out the [index](bug-64-flipped-index.md), [frontiers and marks](bug-66-flipped-frontier.md), and [rows on their way](bug-63-flips-on-the-way.md) or [on a disk](bug-65-wrong-rows-under-good-checksums.md). Each has since been given a check.

@@ -19,7 +19,7 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
 		return false
 	}
-	return !c.isBehind(now, peer, request, theirs) && !c.withholdsFrom(peer.Remote.Site)
+	return !c.isBehind(now, peer, request, theirs) && !c.withholdsFrom(peer.Remote.Site) && !c.withheld
 }
 
 // Subscription is a relay's request to be fed, as Options.Admit sees it.

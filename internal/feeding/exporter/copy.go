@@ -18,6 +18,8 @@ type Copy struct {
 	node *Node
 
 	leading bool
+	// withheld is from SetWithheld.
+	withheld bool
 	// termEnded says that the newest term of the history will issue no more versions.
 	termEnded bool
 	// regions adds to each of the feeds to other sites; see regions.go.
@@ -139,6 +141,16 @@ func (c *Copy) SetLeading(leading bool) {
 		for _, region := range c.Regions {
 			region.Feed.StandBy()
 		}
+	}
+}
+
+// SetWithheld says whether the copy's rows are in doubt, so that it must feed nobody even if it leads.
+func (c *Copy) SetWithheld(withheld bool) {
+	c.Lock()
+	defer c.Unlock()
+	c.withheld = withheld
+	if withheld {
+		c.EndOutbound()
 	}
 }
 

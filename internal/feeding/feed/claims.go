@@ -29,6 +29,9 @@ func claimsIntact(message *wire.Message) bool {
 
 func sumOfStart(start *wire.Start) uint32 {
 	sum := wordSum(0).add(start.Frontier, start.Horizon, start.Restamped)
+	if start.Unverified {
+		sum = sum.add(1)
+	}
 	for _, drop := range start.Drops {
 		sum = sum.add(drop.Table, drop.Version)
 	}
@@ -49,6 +52,9 @@ func sumOfProgress(progress *wire.Progress) uint32 {
 	}
 	if progress.Restored {
 		sum = sum.add(2)
+	}
+	if progress.Unverified {
+		sum = sum.add(3)
 	}
 	return sum.finish()
 }

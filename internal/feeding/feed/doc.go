@@ -24,7 +24,7 @@
 //
 // A first load, a catch-up and a failover differ only in how much
 // the comparison finds. An audit is the same comparison over all rows and
-// their values. Whatever else goes wrong, the remedy is a new session.
+// their values, and so is the verification of rows from a disk (verify.go). Whatever else goes wrong, the remedy is a new session.
 //
 // The belief stays true only while no one else changes the receiver's rows. Bases rest on it,
 // so the receiver must end a session that has them when another session writes.

@@ -22,6 +22,8 @@ type Receiver struct {
 	// Restored says that the session has caught up at a moment when its sender was restored: when
 	// that held all that it may ever have fed to anyone, in this life or an earlier one.
 	Restored bool
+	// SenderUnverified is the sender's last word on whether it is Unverified.
+	SenderUnverified bool
 	// SenderTables is what the sender holds, if it awaits checks.
 	SenderTables []*wire.TableSize
 
@@ -46,7 +48,9 @@ type Receiver struct {
 	told    rowset.Cursor
 	// audited says that the last comparison was an audit.
 	audited bool
-	finder  finder
+	// verifiedTables is nil unless a verification is under way. It has the tables that were compared by value.
+	verifiedTables map[row.Table]bool
+	finder         finder
 }
 
 // Context is what a message needs from the connection that carried it.
@@ -98,6 +102,9 @@ func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differe
 			return nil, err
 		}
 		r.audited = body.Digests.Scope.GetValues()
+		if r.audited && r.Verifying() {
+			r.verifiedTables[table.ID()] = true
+		}
 		return r.compare(context, table, body.Digests)
 	case *wire.Message_Rows:
 		return nil, r.applyRows(context, body.Rows)
@@ -124,6 +131,7 @@ func (r *Receiver) start(start *wire.Start) error {
 		}
 	}
 	r.followStart(start)
+	r.SenderUnverified = start.Unverified
 	r.SenderFrontier, r.horizon = row.Version(start.Frontier), row.Version(start.Horizon)
 	r.telling, r.restamped, r.SenderTables = start.WantsHistory, row.Version(start.Restamped), start.Sizes
 	r.senderHas = make(map[row.Table]bool, len(start.Sizes))
@@ -232,6 +240,7 @@ func (r *Receiver) advance(context Context, progress *wire.Progress) error {
 	}
 	r.promised = to
 	r.followProgress(progress)
+	r.SenderUnverified = progress.Unverified
 	if to > from {
 		r.SenderFrontier = max(r.SenderFrontier, to)
 	}

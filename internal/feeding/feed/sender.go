@@ -42,6 +42,8 @@ type Sender struct {
 	sent uint64
 	// restored says that the receiver has caught up at a moment when this copy was restored; see Progress.
 	restored bool
+	// saidUnverified is from the last Progress.
+	saidUnverified bool
 	// knowsGrids says that the receiver can decode rows that are coded on a grid.
 	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
@@ -77,6 +79,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	f.catchUp(theirs)
 	f.requeue(now, wasDated)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}
+	start.Unverified = f.partition.Unverified
 	f.sender = &Sender{
 		feed:       f,
 		outbox:     []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
@@ -258,8 +261,9 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 	s.awaitsReceipt = s.promised < s.feed.Frontier()
 	progress := &wire.Progress{
 		From: uint64(from), Advance: uint64(s.promised - from), Covers: s.sent,
-		Drained: s.state == CaughtUp, Restored: s.restored,
+		Drained: s.state == CaughtUp, Restored: s.restored, Unverified: s.feed.partition.Unverified,
 	}
+	s.saidUnverified = progress.Unverified
 	previous := from
 	for _, mark := range s.feed.partition.Timeline.After(s.marksSent) {
 		progress.MarkVersions = append(progress.MarkVersions, int64(mark.Version-previous))
@@ -290,9 +294,12 @@ func (s *Sender) lacksOnlyBlocks() bool {
 }
 
 // HasNews reports whether a Progress is worth sending before the next ping: it would be the first to say
-// drained or restored, or the last one was held back for a receipt that has now come.
+// drained, restored or verified, or the last one was held back for a receipt that has now come.
 func (s *Sender) HasNews(restored bool) bool {
 	if s.awaitsReceipt && s.frontier() > s.promised {
+		return true
+	}
+	if s.saidUnverified && !s.feed.partition.Unverified {
 		return true
 	}
 	if s.state == CaughtUp && (s.restored || !restored) {

@@ -165,6 +165,7 @@ func (r *refill) beginFetch(now time.Duration) bool {
 	f.rows.Rows.Advance(f.above)
 	receiver, request := f.rows.Subscribe()
 	request.CanCheck = false
+	request.TakesUnverified = true // our sender must vouch for each value
 	f.rows.AskForFill(request)
 	f.receiver = receiver
 	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)

@@ -150,6 +150,10 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 		Accepted: current != nil && current.Receiver.State() != feed.Opening,
 		Restored: c.Restored(), Starting: !c.Restored() && !heardFromRegion && now-c.Started() < gather,
 	}
+	// An unverified relay cannot feed the hosts that are serving, so it takes no import from a sibling that can.
+	view.Starting = view.Starting || current == nil && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool {
+		return in.AwaitsVerification() && in.Peer.Offered().Imports(c.ID)
+	})
 	for _, name := range c.Holders().Importers {
 		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
 		isIt := func(peer *replica.Peer) bool { return peer.Remote.Name == name && c.IsHolder(peer) }

@@ -36,6 +36,7 @@ func (c *Copy) Load(_ time.Duration, from io.Reader) error {
 		return err
 	}
 	loaded := c.NewContents(rows)
+	loaded.Partition.Unverified = rows.Ceiling() > 0
 	// A file that was cut short shows only at its end.
 	if _, err := io.Copy(io.Discard, r); err != nil {
 		loaded.Partition.Close()

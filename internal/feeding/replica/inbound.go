@@ -22,6 +22,7 @@ type Inbound struct {
 	// Refill, if it is not nil, has rows for the sender to vouch for before the opening comparison; see check.go.
 	Refill Refill
 	checking
+	verifying
 	// announced is the last position that the sender has told of.
 	announced history.Position
 	// hurried is the last awaited time that the sender was told of, and nextHurry the earliest that it may be told of another.
@@ -66,6 +67,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	}
 	if peer.Local() {
 		request.TakesForwarded = true
+		request.TakesUnverified = !c.Policy.Restored()
 	} else {
 		c.Partition.AddHints(now, request)
 	}
@@ -136,7 +138,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.accept(context.Now, c.SessionOf(peer, message), body.Subscribe, decodePosition(message.Position))
 	case *wire.Message_Question, *wire.Message_Answer:
 		c.Policy.HandleOther(peer, context, message)
-	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt:
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt, *wire.Message_Verify:
 		if out := c.OutboundTo(peer); out != nil && out.Number == message.Session {
 			out.handle(context.Now, message)
 		}
@@ -180,8 +182,16 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		c.retryAt[in.Peer] = context.Now + retryAfterSettingAside
 		return
 	}
-	marked := c.Partition.Timeline.Newest()
+	unverified := in.fromUnverified(message)
+	if unverified && c.Policy.Restored() {
+		in.Unsubscribe()
+		return
+	}
+	marked, changed, frontier := c.Partition.Timeline.Newest(), c.Partition.Changed, c.Partition.Rows.Frontier
 	err := in.apply(context, incarnation, message)
+	if unverified && (c.Partition.Changed != changed || c.Partition.Rows.Frontier != frontier) {
+		c.becomeUnverified()
+	}
 	if err != nil {
 		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
 		in.Unsubscribe()
@@ -195,6 +205,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		in.hearProgress(context.Now, progress)
 		c.noteFallenMarks(marked)
 		c.Policy.HandleProgress(context.Now, in)
+		in.askToVerify(context.Now)
 	}
 }
 
@@ -207,6 +218,9 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		return nil
 	case *wire.Message_Checked:
 		return in.handleChecked(context.Now, message.GetChecked())
+	case *wire.Message_Verified:
+		in.handleVerified(context.Now, message.GetVerified())
+		return nil
 	case *wire.Message_Audited:
 		c.audits++
 		c.AuditReceivers(in.Peer) // not before: a copy that is part mended would spread the rest

@@ -78,7 +78,8 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out := &Outbound{Session: s, movedAt: now, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
 	c.hearSubscriber(now, s.Peer, request, theirs)
-	if s.Peer.Removed() || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.Claimed) || !out.attachFeed(now) {
+	mustWait := c.Unverified() && !request.TakesUnverified
+	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.Claimed) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}
@@ -208,6 +209,11 @@ func (out *Outbound) handle(now time.Duration, message *wire.Message) {
 			return
 		}
 		if !out.Sender.Idle() || out.Sender.HasNews(c.Policy.Restored()) {
+			out.notify()
+		}
+	case *wire.Message_Verify:
+		if !c.Unverified() {
+			out.Sender.Verify()
 			out.notify()
 		}
 	case *wire.Message_Hurry:

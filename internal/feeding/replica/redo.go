@@ -44,5 +44,7 @@ func (c *Copy) Replay(batch []byte) error {
 	defer replayDecoders.Put(decoder)
 	c.Lock()
 	defer c.Unlock()
-	return c.Partition.Replay(batch, decoder)
+	err := c.Partition.Replay(batch, decoder)
+	c.Partition.Unverified = c.Partition.Rows.Ceiling() > 0
+	return err
 }

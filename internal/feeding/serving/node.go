@@ -15,7 +15,8 @@
 // host still lacks, and is then caught up (feed.State). Along the way the relay sends Progress messages,
 // which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
-// The copy is restored as soon as either of these holds:
+// A relay then compares the rows that came from a disk, value by value (replica/verify.go).
+// After that, the copy is restored as soon as either of these holds:
 //
 //  1. It has caught up with every one of its relays, while that relay was itself restored.
 //     Whatever the host served came from one of them. This takes moments; see restore.go,

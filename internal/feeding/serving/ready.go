@@ -99,8 +99,9 @@ func (c *Copy) Verify(now time.Duration) {
 
 // BecomeRestored ends Restoring or Repairing. The caller has proved that the copy holds all that it may have served or fed.
 // Every such proof rests on the origin having lost nothing, so none counts while that is in doubt; see replica/doubts.go.
+// Nor does any count until rows from a disk have been compared by value; see replica/verify.go.
 func (c *Copy) BecomeRestored() {
-	if c.recovery != restored && !c.InDoubt() {
+	if c.recovery != restored && !c.InDoubt() && !c.Unverified() {
 		c.recovery = restored
 		c.NotifyAll() // the copy's own receivers may be waiting to hear this
 	}

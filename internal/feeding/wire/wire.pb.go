@@ -947,6 +947,7 @@ type Message struct {
 	//	*Message_Hurry
 	//	*Message_Check
 	//	*Message_Receipt
+	//	*Message_Verify
 	//	*Message_Start
 	//	*Message_Digests
 	//	*Message_Rows
@@ -957,6 +958,7 @@ type Message struct {
 	//	*Message_End
 	//	*Message_Checked
 	//	*Message_Forwarded
+	//	*Message_Verified
 	//	*Message_Question
 	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -1085,6 +1087,15 @@ func (x *Message) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *Message) GetVerify() *Verify {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStart() *Start {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Start); ok {
@@ -1175,6 +1186,15 @@ func (x *Message) GetForwarded() *Forwarded {
 	return nil
 }
 
+func (x *Message) GetVerified() *Verified {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Verified); ok {
+			return x.Verified
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetQuestion() *Question {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Question); ok {
@@ -1226,6 +1246,10 @@ type Message_Receipt struct {
 	Receipt *Receipt `protobuf:"bytes,85,opt,name=receipt,proto3,oneof"`
 }
 
+type Message_Verify struct {
+	Verify *Verify `protobuf:"bytes,65,opt,name=verify,proto3,oneof"`
+}
+
 type Message_Start struct {
 	// From the sender.
 	Start *Start `protobuf:"bytes,7,opt,name=start,proto3,oneof"`
@@ -1267,6 +1291,10 @@ type Message_Forwarded struct {
 	Forwarded *Forwarded `protobuf:"bytes,86,opt,name=forwarded,proto3,oneof"`
 }
 
+type Message_Verified struct {
+	Verified *Verified `protobuf:"bytes,66,opt,name=verified,proto3,oneof"`
+}
+
 type Message_Question struct {
 	// Outside any session. An answer repeats its question's number in `session`.
 	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
@@ -1290,6 +1318,8 @@ func (*Message_Check) isMessage_Body() {}
 
 func (*Message_Receipt) isMessage_Body() {}
 
+func (*Message_Verify) isMessage_Body() {}
+
 func (*Message_Start) isMessage_Body() {}
 
 func (*Message_Digests) isMessage_Body() {}
@@ -1309,6 +1339,8 @@ func (*Message_End) isMessage_Body() {}
 func (*Message_Checked) isMessage_Body() {}
 
 func (*Message_Forwarded) isMessage_Body() {}
+
+func (*Message_Verified) isMessage_Body() {}
 
 func (*Message_Question) isMessage_Body() {}
 
@@ -1424,9 +1456,11 @@ type Subscribe struct {
 	// The receiver has just started, and would like its missing rows ahead of the comparison.
 	Fill *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
 	// The highest mark that the receiver has had, in this life or an earlier one.
-	Known         *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Known *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
+	// The receiver serves nothing for now, and will have what it takes from an unverified sender verified.
+	TakesUnverified bool `protobuf:"varint,65,opt,name=takes_unverified,json=takesUnverified,proto3" json:"takes_unverified,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1564,6 +1598,13 @@ func (x *Subscribe) GetKnown() *Claim {
 	return nil
 }
 
+func (x *Subscribe) GetTakesUnverified() bool {
+	if x != nil {
+		return x.TakesUnverified
+	}
+	return false
+}
+
 type Fill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver has no row above this version.
@@ -1696,7 +1737,9 @@ type Start struct {
 	// The sender will not compare until the receiver's last Check. It then lists its tables too.
 	AwaitsChecks bool         `protobuf:"varint,51,opt,name=awaits_checks,json=awaitsChecks,proto3" json:"awaits_checks,omitempty"`
 	Sizes        []*TableSize `protobuf:"bytes,52,rep,name=sizes,proto3" json:"sizes,omitempty"`
-	// Of the frontier, the horizon, restamped and the drops, or zero for none.
+	// The sender may have rows from a disk that nobody has compared by value.
+	Unverified bool `protobuf:"varint,65,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// Of the frontier, the horizon, restamped, the drops and unverified, or zero for none.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1779,6 +1822,13 @@ func (x *Start) GetSizes() []*TableSize {
 		return x.Sizes
 	}
 	return nil
+}
+
+func (x *Start) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 func (x *Start) GetChecksum() uint32 {
@@ -2771,6 +2821,8 @@ type Progress struct {
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The same, at a moment when the sender held all that it may ever have fed.
 	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	// As in Start. Once it is false, it stays so for the session.
+	Unverified bool `protobuf:"varint,65,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// Of the fields above, or zero for none.
 	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
@@ -2858,6 +2910,13 @@ func (x *Progress) GetRestored() bool {
 	return false
 }
 
+func (x *Progress) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
 func (x *Progress) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
@@ -2909,6 +2968,98 @@ func (*Audited) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
+// Verify asks the sender to compare every value now, and to replace those that differ. An older release ignores it.
+type Verify struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verify) Reset() {
+	*x = Verify{}
+	mi := &file_wire_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verify) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verify) ProtoMessage() {}
+
+func (x *Verify) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verify.ProtoReflect.Descriptor instead.
+func (*Verify) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{33}
+}
+
+// Verified follows the last of those replacements.
+type Verified struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver had no row that was too new for the sender to judge.
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// When the comparison began.
+	SenderFrontier uint64 `protobuf:"varint,2,opt,name=sender_frontier,json=senderFrontier,proto3" json:"sender_frontier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Verified) Reset() {
+	*x = Verified{}
+	mi := &file_wire_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verified) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verified) ProtoMessage() {}
+
+func (x *Verified) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verified.ProtoReflect.Descriptor instead.
+func (*Verified) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Verified) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Verified) GetSenderFrontier() uint64 {
+	if x != nil {
+		return x.SenderFrontier
+	}
+	return 0
+}
+
 // Reads counts a receiver's lookups since its last report.
 type Reads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2925,7 +3076,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3088,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3101,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -2999,7 +3150,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3162,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3175,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -3054,7 +3205,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3217,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3230,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -3122,7 +3273,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3285,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3298,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Wait) GetRegion() string {
@@ -3176,7 +3327,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3339,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3352,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -3230,7 +3381,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3393,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3406,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{38}
+	return file_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -3293,7 +3444,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3456,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3469,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{39}
+	return file_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -3439,7 +3590,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xb7\b\n" +
+	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\x9d\t\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +
@@ -3450,7 +3601,8 @@ const file_wire_proto_rawDesc = "" +
 	"\vunsubscribe\x18\x06 \x01(\v2\x19.freshet.wire.UnsubscribeH\x00R\vunsubscribe\x12+\n" +
 	"\x05hurry\x18\x0f \x01(\v2\x13.freshet.wire.HurryH\x00R\x05hurry\x12+\n" +
 	"\x05check\x182 \x01(\v2\x13.freshet.wire.CheckH\x00R\x05check\x121\n" +
-	"\areceipt\x18U \x01(\v2\x15.freshet.wire.ReceiptH\x00R\areceipt\x12+\n" +
+	"\areceipt\x18U \x01(\v2\x15.freshet.wire.ReceiptH\x00R\areceipt\x12.\n" +
+	"\x06verify\x18A \x01(\v2\x14.freshet.wire.VerifyH\x00R\x06verify\x12+\n" +
 	"\x05start\x18\a \x01(\v2\x13.freshet.wire.StartH\x00R\x05start\x121\n" +
 	"\adigests\x18\b \x01(\v2\x15.freshet.wire.DigestsH\x00R\adigests\x12(\n" +
 	"\x04rows\x18\t \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
@@ -3462,6 +3614,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x121\n" +
 	"\achecked\x183 \x01(\v2\x15.freshet.wire.CheckedH\x00R\achecked\x127\n" +
 	"\tforwarded\x18V \x01(\v2\x17.freshet.wire.ForwardedH\x00R\tforwarded\x124\n" +
+	"\bverified\x18B \x01(\v2\x16.freshet.wire.VerifiedH\x00R\bverified\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
 	"\x04bodyJ\x04\b(\x10)\"\x86\x01\n" +
@@ -3470,7 +3623,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\x87\x04\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xb2\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3489,11 +3642,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
 	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\x12*\n" +
-	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05knownJ\x04\bF\x10G\"\x1c\n" +
+	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12)\n" +
+	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverifiedJ\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
-	"\x05Hurry\"\x9a\x02\n" +
+	"\x05Hurry\"\xba\x02\n" +
 	"\x05Start\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12(\n" +
@@ -3501,7 +3655,10 @@ const file_wire_proto_rawDesc = "" +
 	"\rwants_history\x18\x04 \x01(\bR\fwantsHistory\x12\x1c\n" +
 	"\trestamped\x182 \x01(\x04R\trestamped\x12#\n" +
 	"\rawaits_checks\x183 \x01(\bR\fawaitsChecks\x12-\n" +
-	"\x05sizes\x184 \x03(\v2\x17.freshet.wire.TableSizeR\x05sizes\x12\x1a\n" +
+	"\x05sizes\x184 \x03(\v2\x17.freshet.wire.TableSizeR\x05sizes\x12\x1e\n" +
+	"\n" +
+	"unverified\x18A \x01(\bR\n" +
+	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"K\n" +
 	"\tTableSize\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
@@ -3570,7 +3727,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa3\x02\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xc3\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3579,10 +3736,17 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\x05 \x03(\x04R\n" +
 	"markAgesMs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1a\n" +
-	"\brestored\x18\a \x01(\bR\brestored\x12\x1a\n" +
+	"\brestored\x18\a \x01(\bR\brestored\x12\x1e\n" +
+	"\n" +
+	"unverified\x18A \x01(\bR\n" +
+	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
 	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubtsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
-	"\aAudited\"~\n" +
+	"\aAudited\"\b\n" +
+	"\x06Verify\"O\n" +
+	"\bVerified\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12'\n" +
+	"\x0fsender_frontier\x18\x02 \x01(\x04R\x0esenderFrontier\"~\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x1f\n" +
@@ -3628,7 +3792,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -3664,15 +3828,17 @@ var file_wire_proto_goTypes = []any{
 	(*Gone)(nil),          // 31: freshet.wire.Gone
 	(*Progress)(nil),      // 32: freshet.wire.Progress
 	(*Audited)(nil),       // 33: freshet.wire.Audited
-	(*Reads)(nil),         // 34: freshet.wire.Reads
-	(*Question)(nil),      // 35: freshet.wire.Question
-	(*Answer)(nil),        // 36: freshet.wire.Answer
-	(*Wait)(nil),          // 37: freshet.wire.Wait
-	(*Note)(nil),          // 38: freshet.wire.Note
-	(*Delivery)(nil),      // 39: freshet.wire.Delivery
-	(*Backlog)(nil),       // 40: freshet.wire.Backlog
-	nil,                   // 41: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 42: freshet.wire.Sublease.PartsEntry
+	(*Verify)(nil),        // 34: freshet.wire.Verify
+	(*Verified)(nil),      // 35: freshet.wire.Verified
+	(*Reads)(nil),         // 36: freshet.wire.Reads
+	(*Question)(nil),      // 37: freshet.wire.Question
+	(*Answer)(nil),        // 38: freshet.wire.Answer
+	(*Wait)(nil),          // 39: freshet.wire.Wait
+	(*Note)(nil),          // 40: freshet.wire.Note
+	(*Delivery)(nil),      // 41: freshet.wire.Delivery
+	(*Backlog)(nil),       // 42: freshet.wire.Backlog
+	nil,                   // 43: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 44: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	10, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -3685,45 +3851,47 @@ var file_wire_proto_depIdxs = []int32{
 	3,  // 7: freshet.wire.Frame.claims:type_name -> freshet.wire.Claims
 	0,  // 8: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	2,  // 9: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
-	41, // 10: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	42, // 11: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	43, // 10: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	44, // 11: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	8,  // 12: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	12, // 13: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	13, // 14: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
 	25, // 15: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	34, // 16: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	36, // 16: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	15, // 17: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
 	16, // 18: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
 	19, // 19: freshet.wire.Message.check:type_name -> freshet.wire.Check
 	29, // 20: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	17, // 21: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	23, // 22: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	27, // 23: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	30, // 24: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	31, // 25: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	32, // 26: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	33, // 27: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	22, // 28: freshet.wire.Message.end:type_name -> freshet.wire.End
-	20, // 29: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	28, // 30: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	35, // 31: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	36, // 32: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	14, // 33: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	2,  // 34: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	21, // 35: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	18, // 36: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	24, // 37: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	26, // 38: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	27, // 39: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	26, // 40: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	2,  // 41: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	37, // 42: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	39, // 43: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 21: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	17, // 22: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	23, // 23: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	27, // 24: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	30, // 25: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	31, // 26: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	32, // 27: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	33, // 28: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	22, // 29: freshet.wire.Message.end:type_name -> freshet.wire.End
+	20, // 30: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	28, // 31: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	35, // 32: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	37, // 33: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	38, // 34: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	14, // 35: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	2,  // 36: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	21, // 37: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	18, // 38: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	24, // 39: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	26, // 40: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	27, // 41: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	26, // 42: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	2,  // 43: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	39, // 44: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	41, // 45: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3739,6 +3907,7 @@ func file_wire_proto_init() {
 		(*Message_Hurry)(nil),
 		(*Message_Check)(nil),
 		(*Message_Receipt)(nil),
+		(*Message_Verify)(nil),
 		(*Message_Start)(nil),
 		(*Message_Digests)(nil),
 		(*Message_Rows)(nil),
@@ -3749,6 +3918,7 @@ func file_wire_proto_init() {
 		(*Message_End)(nil),
 		(*Message_Checked)(nil),
 		(*Message_Forwarded)(nil),
+		(*Message_Verified)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
 	}
@@ -3758,7 +3928,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -76,7 +79,18 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 func (o *origin) confirmedView(ctx context.Context, number int) (ledger.View, error) {
 	// The view is taken first, so that rows loaded or dropped after the barrier cannot pass for confirmed.
 	view := o.ledgers[number].View()
-	return view, o.groups.barrier(ctx, number)
+	if err := o.groups.barrier(ctx, number); err != nil {
+		return view, err
+	}
+	return view, o.checkNotWithheld(number)
+}
+
+// checkNotWithheld must follow a barrier, by which time a new leader's ledger has been told.
+func (o *origin) checkNotWithheld(number int) error {
+	if o.ledgers[number].Withheld() {
+		return status.Errorf(codes.Unavailable, "group %d: no other origin node has confirmed the rows of %s: try again, and if that lasts, see `freshet status`", number, o.self.Name)
+	}
+	return nil
 }
 
 // useConfirmed lends one partition's copy from a confirmedView.

@@ -215,6 +215,7 @@ func (g *group) loadCheckpoint(now time.Duration, id uint64) (header imageHeader
 // No write may be on its way. It returns what the log must be told, if anything.
 func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	m.handed, m.saved, m.roster, m.copiedFrom = saved.At, saved.At.Index, saved.Roster, saved.CopiedFrom
+	m.loaded = saved.At != founding
 	m.learn(saved.Roster)
 	m.hard.Commit = max(m.hard.Commit, saved.At.Index)
 	if saved.Term > m.hard.Term {

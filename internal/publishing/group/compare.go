@@ -9,14 +9,22 @@ package group
 // A round follows each load of a checkpoint or snapshot, which is how wrong rows
 // get in, and comes before each audit of the regions. A member that has just copied
 // its rows from another proves nothing by agreeing with it, so those two are no majority.
+//
+// A member's rows are withheld from regions and readers from a load until another member has agreed
+// with them, and while they are known to differ with no other on their side. It takes publishes meanwhile.
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
-// roundPause is the rest after a round, in which the members' digests arrive.
-const roundPause = 2 * time.Second
+const (
+	// roundPause is the rest after a round, in which the members' digests arrive.
+	roundPause = 2 * time.Second
+	// disputePause is the rest while members differ. Publishes may have replaced the rows in question since.
+	disputePause = 10 * time.Second
+)
 
 // Digest sums up a machine's state in one round. Round is zero if there has been none.
 type Digest struct{ Round, Sum uint64 }
@@ -52,10 +60,10 @@ func (m *member) compare(now time.Duration) {
 	switch {
 	case r == nil || !r.leased:
 	case m.condition.Digesting:
-		r.compareAt = now + roundPause
-	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now)):
+		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
+	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now) || m.withheld() && now >= r.recompareAt):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
-		r.compareAt = now + roundPause
+		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
 		if m.auditWanted {
 			r.auditAfter = round
 		}
@@ -66,6 +74,15 @@ func (m *member) compare(now time.Duration) {
 			}
 		})
 	}
+}
+
+// withheld reports whether nothing may be fed or read from the member's rows.
+func (m *member) withheld() bool { return m.loaded || m.disagreeing != nil }
+
+// tellWithheld follows the start of a leadership, and each change of mind.
+func (m *member) tellWithheld() {
+	withheld := m.withheld()
+	m.onMachine(func(time.Duration) { m.machine.SetWithheld(withheld) }, nil)
 }
 
 // uncompared reports whether the member is up to date with rows that no round has covered.
@@ -85,15 +102,21 @@ func (m *member) anyUncompared(now time.Duration) bool {
 type verdicts struct {
 	// vouched: one agrees, and neither has its rows from the other.
 	vouched bool
+	// agreed: one agrees, whether or not.
+	agreed bool
 	// awaited: one that is up has no digest of the round.
 	awaited   bool
 	differing []string
+	// absent names those that differed when they were last up.
+	absent []string
 }
 
 func (m *member) gatherVerdicts(now time.Duration) (v verdicts) {
 	own := m.condition.Digest
 	for _, s := range m.known.Seats {
 		switch a := m.answers[s.Node]; {
+		case s.Voter && !m.up(now, s.Node) && slices.Contains(m.disagreeing, s.Node):
+			v.absent = append(v.absent, s.Node)
 		case !s.Voter || !m.up(now, s.Node) || a.ID != s.ID:
 		case a.Digest.Round != own.Round:
 			v.awaited = true
@@ -101,7 +124,10 @@ func (m *member) gatherVerdicts(now time.Duration) (v verdicts) {
 			v.differing = append(v.differing, s.Node)
 		case s.Node != m.copiedFrom:
 			m.copiedFrom = ""
+			v.agreed = true
 			v.vouched = v.vouched || a.CopiedFrom != m.name()
+		default:
+			v.agreed = true
 		}
 	}
 	return v
@@ -122,9 +148,10 @@ func (m *member) judge(now time.Duration) {
 	if round == 0 {
 		return
 	}
+	wasWithheld := m.withheld()
 	switch v := m.gatherVerdicts(now); {
 	case v.vouched:
-		m.disagreeing = nil
+		m.disagreeing, m.loaded = nil, false
 		m.endAudit(round, m.machine.Audit)
 	case m.majority(v.differing) && m.saving: // a later answer will call again
 	case m.majority(v.differing):
@@ -135,8 +162,13 @@ func (m *member) judge(now time.Duration) {
 		if m.disagreeing == nil && v.differing != nil {
 			m.log.Error("the members' rows differ, and there is no majority", "others", v.differing)
 		}
-		m.disagreeing = v.differing
+		m.disagreeing = append(v.differing, v.absent...)
+		// After an override the only other rows may be a copy of these, and nothing better is to be had.
+		m.loaded = m.loaded && !(v.agreed && m.disagreeing == nil)
 		m.endAudit(round, func() {})
+	}
+	if m.leadership != nil && m.withheld() != wasWithheld {
+		m.tellWithheld()
 	}
 }
 
@@ -155,7 +187,7 @@ const rememberOutvoted = time.Hour
 func (g *group) divergence(now time.Duration) string {
 	switch {
 	case g.disagreeing != nil:
-		return fmt.Sprintf("its rows differ from those of %s, and there is no majority, so the regions are not audited: "+
+		return fmt.Sprintf("its rows differ from those of %s, and there is no majority, so it feeds no region and answers no read: "+
 			"start any member that is down, or else publish the model again", list(g.disagreeing))
 	case g.outvoted > 0 && now-g.outvotedAt < rememberOutvoted:
 		return "its rows differed from the other two members' under good checksums, so it gave them up for theirs: check this machine's memory and disk"

@@ -55,8 +55,10 @@ type leadership struct {
 	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
 	fitAt, transferUntil time.Duration
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
-	compareAt  time.Duration
-	auditAfter uint64
+	compareAt time.Duration
+	// recompareAt is when a dispute calls for another.
+	recompareAt time.Duration
+	auditAfter  uint64
 	// overrides are the entries that recordOverrides has proposed, the last of them at index lastOverride.
 	overrides    [][]byte
 	lastOverride uint64
@@ -74,7 +76,7 @@ func (m *member) resetElection(now time.Duration) {
 // finds its whole backlog due at once, which a full link cannot make up within the bound.
 func (m *member) postpone(now time.Duration) {
 	turn := time.Duration(max(m.roster.seatOf(m.name()), 0)) * seatStagger
-	if !m.condition.Warm {
+	if !m.warm() {
 		turn += seats * seatStagger
 	}
 	if m.unfit() {
@@ -83,6 +85,9 @@ func (m *member) postpone(now time.Duration) {
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
 	m.campaignAt = now + time.Duration(max(m.leaderlessTerms, 1))*leaderSilence + TickEvery + turn + jitter
 }
+
+// warm reports whether the member could feed the regions at once, and at no cost, if it led.
+func (m *member) warm() bool { return m.condition.Warm && !m.withheld() }
 
 // heed notes a message that Raft has just taken, if it came from the leader.
 func (m *member) heed(now time.Duration, message *raftpb.Message) {
@@ -125,6 +130,7 @@ func (m *member) observe(now time.Duration) {
 	if leading && m.leadership == nil {
 		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.log.Info("leading", "term", m.hard.Term)
+		m.tellWithheld()
 	}
 }
 
@@ -209,7 +215,7 @@ func (m *member) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
 	case a.Reach > m.condition.Reach && now-m.leadership.furthestAt > settleTime:
 		return true
 	}
-	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.condition.Warm)
+	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.warm())
 }
 
 func (m *member) transfer(now time.Duration, to uint64) {

@@ -51,6 +51,8 @@ type member struct {
 	saved uint64
 	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
 	copiedFrom string
+	// loaded says that its rows came from a checkpoint or a snapshot, and that no other member has agreed with them since.
+	loaded bool
 
 	// Until it is admitted the member takes no Raft message and sends none. After
 	// that it helps to elect only logs that reach floor. See rejoin.go.

@@ -49,7 +49,7 @@ func (g *group) ask(now time.Duration) {
 	}
 	m := g.member
 	g.askAt = now + askIdly
-	if g.waiting != "" || m != nil && m.last.compare(m.floor) < 0 {
+	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.loaded && m.leadership != nil) {
 		g.askAt = now + askEagerly
 	}
 	q := &question{Start: g.node.start, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
@@ -104,7 +104,7 @@ func (g *group) standing(now time.Duration) *answer {
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		if !g.leaving && !a.Unfit && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
-			a.Warm, a.Reach = g.condition.Warm, g.condition.Reach
+			a.Warm, a.Reach = m.warm(), g.condition.Reach
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)

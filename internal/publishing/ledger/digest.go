@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -11,6 +12,8 @@ const (
 	// stepBytes is about how much one step digests, so that publishes never wait long behind it.
 	stepBytes    = 4 << 20
 	maxRangeBits = 40
+	// urgentSteps is how many steps are taken in a tick while the regions wait for the result.
+	urgentSteps = 8
 	// withWriters ends the entry that begins a round in which the writers count too. A member of an
 	// earlier release refuses that entry and sits the round out, where it would otherwise be outvoted.
 	withWriters = 1
@@ -57,6 +60,15 @@ func (l *Ledger) beginDigest(body []byte) error {
 		l.at, l.keys = 0, row.Range{Bits: int(body[8])}
 	}
 	return nil
+}
+
+// nextSteps returns the entries with which a leader carries a round on for one tick.
+func (l *Ledger) nextSteps() [][]byte {
+	steps := [][]byte{{kindStepDigest}}
+	if l.Withheld() {
+		return slices.Repeat(steps, urgentSteps)
+	}
+	return steps
 }
 
 func (l *Ledger) stepDigest() {

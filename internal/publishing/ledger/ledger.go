@@ -52,7 +52,9 @@ type Ledger struct {
 	catalog     atomic.Pointer[catalog.Catalog]
 	logged      atomic.Pointer[placement.Logged]
 	leading     bool
-	history     history.History
+	// withheld is read off the lane by views.
+	withheld atomic.Bool
+	history  history.History
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
 	refusals lineage.Refusals
@@ -296,6 +298,17 @@ func (l *Ledger) SetLeading(leading bool) {
 	}
 }
 
+// SetWithheld is part of group.Machine.
+func (l *Ledger) SetWithheld(withheld bool) {
+	l.withheld.Store(withheld)
+	for _, held := range l.copies {
+		held.SetWithheld(withheld)
+	}
+}
+
+// Withheld reports whether the rows must not be read for a client. It may be called at any time.
+func (l *Ledger) Withheld() bool { return l.withheld.Load() }
+
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {
 	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
@@ -311,7 +324,7 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 		condition.Notes = append(condition.Notes, notes)
 	}
 	if l.leading && condition.Digesting {
-		condition.Notes = append(condition.Notes, []byte{kindStepDigest})
+		condition.Notes = append(condition.Notes, l.nextSteps()...)
 	}
 	return condition
 }
