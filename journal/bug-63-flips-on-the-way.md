@@ -3,6 +3,8 @@
 **How it showed.** A bit was flipped between a client's request and the log, in a leader's entry while it waited for its quorum, and in a block that had been decoded.
 Each time hosts served a value that nobody had published. In the first case it had been acknowledged, and no audit could mend it.
 
+**Found by.** The review that made the list of known bugs.
+
 **The cause.** The store made a row's checksum from whatever it was given. A publish had no checksum, an entry's was never checked, and a block's was let go before its rows were stored.
 
 **The fix** is a chain, in which each checksum is made before the last is checked for the last time.
@@ -15,6 +17,9 @@ Each time hosts served a value that nobody had published. In the first case it h
 | the store, a block or a dense layer | each row is held to the store again after it has been coded | The same. |
 
 A dense layer's checksum now covers its table, key and version too.
+
+The Python client at first summed the copy that it sent, so a bit that flipped during that copy passed. It now sums a second copy, which costs one more
+(`test_a_bit_that_flips_while_a_part_is_copied_from_its_batch_fails_the_checksum`).
 
 **Tests.** These failed before: `TestABitThatFlipsBeforeTheLogIsNotAcknowledged`, `TestABitThatFlipsInALeadersEntryIsNotServed`, `TestAnEntryThatHasFlippedInMemoryIsNotStored`
 and `TestABitThatFlipsBetweenDecodingAndStoringIsNotServed`. New are `TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache`, `TestEveryFlippedBitBreaksASeal`,

@@ -3,6 +3,8 @@
 **How it showed.** One bit of a relay's frontier flipped upward, and stayed below the ceiling. The relay ignored the rows that it took itself to have.
 Its host then said "not found" for 256 rows that had been published five minutes before, and could prove that it was 91 s old.
 
+**Found by.** The review that made the list of known bugs.
+
 **The cause.** A frontier was held only to the ceiling, which on a full link is ten minutes higher. The other numbers of the proof were held to nothing.
 
 **The fix** gives each a check, and the cheapest safe reaction.

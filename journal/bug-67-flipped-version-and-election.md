@@ -3,6 +3,8 @@
 **How it showed.** A high bit of a version flipped on a row's way into a relay's store, and raised the copy's ceiling. The group then elected a leader, which took the relay
 for one that held lost publishes. It sent none of the marks that would have shown the flip up, and twenty bounds later the relay still refused.
 
+**Found by.** The review that made the list of known bugs.
+
 **The cause** was that of [bug 63](bug-63-flips-on-the-way.md): the store, and so the ceiling, believed a row that was under no checksum.
 
 **The fix.** `Set.CheckArrived` holds each row to the checksum that it came with, before the lock is released. A row that fails is discarded, and its version does not count towards the ceiling.

@@ -71,13 +71,14 @@ class Batch:
     def fill(self, message: Rows, rows: Positions) -> int:
         """Puts some rows in a message, and returns about how many bytes they take."""
         message.table, message.bulk = self.table.name, self.bulk
+        # The checksum is of one copy and the message of another, so that it covers the copying too.
         ids = self.ids[rows]
         if self.values is None:
-            message.checksum = _checksum(self.table.name, [], b"", ids)
+            message.checksum = _checksum(self.table.name, [], b"", self.ids[rows])
             message.deletes.extend(ids.tolist())
             return 8 * len(rows)
         values = self.values.take(rows, axis=0).tobytes()
-        message.checksum = _checksum(self.table.name, ids, values, [])
+        message.checksum = _checksum(self.table.name, self.ids[rows], self.values.take(rows, axis=0).tobytes(), [])
         message.ids.extend(ids.tolist())
         message.values = values
         if self.importance is not None:

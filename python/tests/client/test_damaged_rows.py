@@ -63,3 +63,20 @@ def test_rows_that_arrive_damaged_go_again_unless_our_copy_is_damaged(own_copy_d
             assert "damaged" in str(part.answer.exception(30))
         else:
             assert part.answer.result(30).version == 7
+
+
+def test_a_bit_that_flips_while_a_part_is_copied_from_its_batch_fails_the_checksum():
+    class FlipsOnce(np.ndarray):
+        flipped = False
+
+        def take(self, *arguments, **options):
+            copy = np.asarray(self).take(*arguments, **options)
+            if not self.flipped:
+                self.flipped = True
+                copy[0, 0] ^= 1
+            return copy
+
+    values = np.array([[1, 2, 3, 4]], np.uint8).view(FlipsOnce)
+    request = PublishToGroupRequest()
+    Batch(SimpleNamespace(name="users"), np.array([7], np.uint64), values).fill(request.rows, np.array([0]))
+    assert not intact(request.rows)
