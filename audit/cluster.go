@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -41,11 +42,14 @@ type layout struct {
 	load            int  // In percent.
 	target, bound   time.Duration
 	memory          string // feeds.memory
+	feeds           string // Its other fields.
 	disks           bool   // Each node has an ext4 of its own, and can lose power.
 	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
 	ballast         int    // The rows of a further table. See ballast.go.
 	boundOff        bool   // The files say `bound: off`.
 	extraTable      int    // The dimension of a table that is in the files, but not in the model.
+	unlisted        int    // A region that the files leave out, or zero.
+	earlier         bool   // Nodes run the program of --earlier until they are upgraded.
 }
 
 // change applies the flag --layout.
@@ -91,12 +95,13 @@ type node struct {
 	shard          shard // The zero shard on origin nodes and dedicated relays.
 	host           int   // Its place in Record.Hosts, if it serves.
 
-	listed  atomic.Bool // In the configuration.
-	retired atomic.Bool
-	mayExit atomic.Bool // The documents say that it exits with an error now.
-	busy    sync.Mutex  // Held by the fault that is using the node.
-	process atomic.Pointer[process]
-	backups []string
+	listed   atomic.Bool // In the configuration.
+	retired  atomic.Bool
+	upgraded atomic.Bool
+	mayExit  atomic.Bool // The documents say that it exits with an error now.
+	busy     sync.Mutex  // Held by the fault that is using the node.
+	process  atomic.Pointer[process]
+	backups  []string
 }
 
 // A process is one life of a node.
@@ -219,7 +224,9 @@ func (r *run) configuration() string {
 	}
 	fmt.Fprintf(&b, "cluster: audit\npartitions: %d\ngroups: %d\nstaleness: {target: %v, bound: %v}\n", partitions, groups, l.target, bound)
 	if l.memory != "" {
-		fmt.Fprintf(&b, "feeds: {memory: %s}\n", l.memory)
+		fmt.Fprintf(&b, "feeds: {memory: %s, %s}\n", l.memory, l.feeds)
+	} else if l.feeds != "" {
+		fmt.Fprintf(&b, "feeds: {%s}\n", l.feeds)
 	}
 	b.WriteString("tables:\n")
 	for _, t := range r.model.tables {
@@ -245,12 +252,18 @@ func (r *run) configuration() string {
 	list(0, "    ")
 	b.WriteString("regions:\n")
 	for site := 1; site <= l.regions; site++ {
+		if site == l.unlisted {
+			continue
+		}
 		fmt.Fprintf(&b, "  - name: %s\n    relays:\n", sites[site])
 		list(site, "      ")
 	}
 	b.WriteString("links:\n")
 	for from := 0; from == 0 || l.mesh && from < l.regions; from++ {
 		for to := from + 1; to <= l.regions; to++ {
+			if to == l.unlisted {
+				continue
+			}
 			fmt.Fprintf(&b, "  - {from: %s, to: %s, budget: %dkbps}\n", sites[from], sites[to], l.budget/1000)
 			if from == 0 && l.lopsided {
 				fmt.Fprintf(&b, "  - {from: %s, to: %s, budget: %dkbps}\n", sites[to], sites[from], l.budget/12000)
@@ -279,7 +292,11 @@ func (r *run) start(nodes ...*node) {
 		if n.alive() != nil {
 			continue
 		}
-		args := []string{"--net=/run/netns/" + n.name, r.freshet, n.role, "--name", n.name, "--data", r.folder(n)}
+		program := r.freshet
+		if r.layout.earlier && !n.upgraded.Load() {
+			program = cmp.Or(earlier, program)
+		}
+		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.name, "--data", r.folder(n)}
 		if n.role == "host" {
 			args = append(args, "--region", sites[n.site], "--shard", n.shard.String(), "--listen", n.ip+port,
 				"--relay", strings.Join(addresses(r.find(n.site, "relay")), ","), "--tls", r.path("certs", "host", sites[n.site]))

@@ -29,7 +29,7 @@ const (
 )
 
 // These flags are passed on to each sandbox as they are.
-var known, changes, checkout, interpreter string
+var known, changes, checkout, interpreter, earlier string
 
 func main() {
 	flags := flag.NewFlagSet("audit", flag.ExitOnError)
@@ -44,6 +44,7 @@ func main() {
 	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
 	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
+	flags.StringVar(&earlier, "earlier", "", "the program from which the scenario upgrade begins (default the one under audit)")
 	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
 	// --inside is how the audit calls itself, and gains a person nothing. It is off by default because a run would then change the
 	// machine's own network. Never give it by hand. Nothing was measured, and there is no journal entry.
@@ -144,7 +145,7 @@ func sandbox(s scenario, seed uint64, freshet, out string) (report []byte, statu
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "== %s --seed %d %s (%s)\n", s.name, seed, changes, filepath.Base(dir))
 	cmd := exec.Command(get(os.Executable()), s.name, "--inside", "--seed", fmt.Sprint(seed), "--freshet", freshet, "--out", dir, "--known", known, "--layout", changes,
-		"--checkout", checkout, "--python", interpreter)
+		"--checkout", checkout, "--python", interpreter, "--earlier", earlier)
 	cmd.Stdout, cmd.Stderr = &output, &output
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:   syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,

@@ -116,6 +116,14 @@ var scenarios = []scenario{
 	{name: "python-rolling", about: "every node is restarted in turn, and no Python call may fail either", layout: with(either, roomyBound, small, withPython), play: rolling},
 	{name: "clocks", about: "wall clocks are stepped by seconds to days, while leaders change and regions are cut off past the bound", layout: with(either, shortBound), play: clocks, clocks: true},
 	{name: "full-disks", about: "disks fill up; first one at a time, when no call may fail, and then among losses of power", layout: with(either, small, disks, threeOrigins, quick), play: fullDisks},
+	{name: "idle", about: "all kinds of fault, while the writers mostly rest", layout: with(either, shortBound, disks), play: idle},
+	{name: "elections", about: "leaders change every few seconds while relays lose power; the origin may not seem behind", layout: with(either, small, disks), play: elections},
+	{name: "standstill", about: "whole sites, or all nodes, are paused for about the bound", layout: with(either, shortBound), play: standstill},
+	{name: "names-return", about: "a shard's relays are replaced and then listed again, while hosts restart on old folders", layout: with(either, small), play: namesReturn},
+	{name: "region-returns", about: "a region is taken out of the files while it runs, and is added again", layout: with(either, small, shortBound), play: regionReturns},
+	{name: "upgrade", about: "every node goes from the program of --earlier to this one, among cuts", layout: with(either, small, longBound, fromEarlier), play: upgrade},
+	{name: "audits", about: "all kinds of fault, while every copy is audited every few seconds and tombstones expire", layout: with(either, small, shortBound, spare, feeds("audit_every: 3s")), play: chaos},
+	{name: "plain-feeds", about: "all kinds of fault, with oldest-first, raw rows and no refills", layout: with(either, small, shortBound, spare, feeds("policy: oldest-first, coding: raw, refill: off")), play: chaos},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
@@ -201,6 +209,10 @@ func quick(l *layout) {
 
 // bulky leaves time for a checkpoint within two bounds, so that tombstones expire on time.
 func bulky(l *layout) { l.target, l.bound, l.load, l.egress, l.memory = 8*second, 18*second, 20, 0, "" }
+
+func fromEarlier(l *layout) { l.earlier = true }
+
+func feeds(fields string) func(*layout) { return func(l *layout) { l.feeds = fields } }
 
 func withPython(l *layout) { l.python, l.load = true, l.load*4/5 }
 
