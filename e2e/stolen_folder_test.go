@@ -419,9 +419,6 @@ func TestAThiefsCatalogReachesNoUnlinkedRegion(t *testing.T) {
 
 // Europe takes no row from the thief, which offers none. It only says that a healthy relay is sick.
 func TestARelayThatFeedsNothingMovesNoImports(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, _ := startToBeRobbed(t, "asia", "europe")
 	listed := slices.Concat(c.Origins, c.Relays["asia"], c.Relays["europe"])
 	c.restartEdited(listed, "\nlinks:", "\nlinks:\n  - {from: asia, to: europe, budget: 1Gbps}")

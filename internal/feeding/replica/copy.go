@@ -130,7 +130,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.endSilentSessions(now)
 	c.tickDoubts(now)
 	c.Policy.Tick(now, peers, next)
-	c.tickHealth()
+	c.tickHealth(now)
 	c.endNeedless()
 	c.sweepTombstones(now)
 	c.settle(now)

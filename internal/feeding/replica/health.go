@@ -136,11 +136,14 @@ func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connection
 	return all
 }
 
-// tickHealth tells the next checkup which sessions are still catching up, and acts on the last one.
-func (c *Copy) tickHealth() {
+// tickHealth tells the next checkup which peers feed this node and which sessions are still catching up, and acts on the last one.
+func (c *Copy) tickHealth(now time.Duration) {
 	for _, in := range c.Inbound {
 		if in.Receiver.State() != feed.CaughtUp {
 			in.Peer.catchingUp = true
+		}
+		if in.Receiver.State() != feed.Opening {
+			in.Peer.believedUntil = now + health.Patience(c.Options.Target)
 		}
 	}
 	for _, out := range c.Outbound {
@@ -182,7 +185,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	for _, verdict := range found.verdicts {
 		report.Verdicts = append(report.Verdicts, verdict.Relay)
 	}
-	report.Hearsay, found.suspected = suspects(append(slices.Clip(relays), self), peers)
+	report.Hearsay, found.suspected = suspects(now, append(slices.Clip(relays), self), peers)
 
 	found.report = h.findings.Load().report
 	if !report.Equal(found.report) {
@@ -222,7 +225,9 @@ func (n *Node) isReady(now time.Duration) bool {
 
 // suspects returns which of a region's relays some sender has found sick: as this node has heard from the
 // senders themselves, and with what other relays have heard. Only the first is passed on, or a rumour would never die.
-func suspects(relays []string, peers []*Peer) (firstHand, all []string) {
+//
+// Any relay of a linked region may connect and name a relay. It counts as a sender only while it feeds this node.
+func suspects(now time.Duration, relays []string, peers []*Peer) (firstHand, all []string) {
 	for _, name := range relays {
 		direct, indirect := false, false
 		for _, p := range peers {
@@ -230,7 +235,7 @@ func suspects(relays []string, peers []*Peer) (firstHand, all []string) {
 			case p.Remote.Role == Host:
 			case p.Local():
 				indirect = indirect || slices.Contains(p.healthReport().Hearsay, name)
-			default:
+			case p.Remote.Role == Origin || now < p.believedUntil:
 				direct = direct || slices.Contains(p.healthReport().Verdicts, name)
 			}
 		}

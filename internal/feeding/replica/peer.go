@@ -44,6 +44,8 @@ type Peer struct {
 	catchingUp bool
 	// Only Tick uses these too. The connection was stalled at the last checkup, or has just ceased to be.
 	stalled, unstalled bool
+	// Only Tick uses this. It is a little after the peer last fed this node, so that its verdicts outlast the handover that they cause.
+	believedUntil time.Duration
 	// Only Receive uses this.
 	dispatcher Dispatcher
 	// Only Next uses these.
