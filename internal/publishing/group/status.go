@@ -97,7 +97,7 @@ func (m *member) hindrance(now time.Duration) string {
 	case m.roster.voters() < 2:
 		return "the group has one voter, and takes no publishes until a second has caught up"
 	case m.leader != 0:
-		return ""
+		return m.catchingUp()
 	case len(m.differing(now)) > 0:
 		return differsFrom(m.differing(now))
 	case len(down) > 0:
@@ -106,6 +106,18 @@ func (m *member) hindrance(now time.Duration) string {
 		return fmt.Sprintf("there is no leader, and the data of %s is lost: restore a disk, or see `freshet override`", list(empty))
 	}
 	return "the group is electing a leader"
+}
+
+// catchingUp says why a member that has a leader cannot yet stand in for another. An operator stops the next
+// node once this one is ready, and the group then needs this member's vote, and its acknowledgement of every new entry.
+func (m *member) catchingUp() string {
+	if self, _ := m.roster.find(m.id); !self.Voter {
+		return "it is catching up as a learner"
+	}
+	if !m.admitted || m.last.compare(m.floor) < 0 || m.currentAsOf == 0 {
+		return "it is catching up with its leader"
+	}
+	return ""
 }
 
 func (r roster) describe() (members []string) {
