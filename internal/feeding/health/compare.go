@@ -116,8 +116,8 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 
 // hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
 // exchange rows with a sibling that has taken over is stale, whatever the hosts say by now.
-func (j *Judge) hasSymptoms(r *record) bool {
-	if r.failing.Lasts() || r.accused.Lasts() {
+func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
+	if _, found := j.comesAndGoes(now, r); found || r.failing.Lasts() || r.accused.Lasts() {
 		return true
 	}
 	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {

@@ -20,6 +20,8 @@ const (
 	SlowToSend
 	// Paused: the relay's process keeps being stopped.
 	Paused
+	// ComesAndGoes: the relay keeps falling silent, and coming back.
+	ComesAndGoes
 )
 
 // Evidence is why a relay was found sick.
@@ -49,6 +51,8 @@ func (e Evidence) String() string {
 		return fmt.Sprintf("unlike %s, it cannot send to any other region as fast as the budgets allow", e.Witness)
 	case e.Cause == Paused:
 		return fmt.Sprintf("unlike %s, its process keeps being paused", e.Witness)
+	case e.Cause == ComesAndGoes:
+		return fmt.Sprintf("unlike %s, it keeps falling silent, as happens when a machine freezes or drops off the network", e.Witness)
 	}
 	return "it is well"
 }

@@ -59,6 +59,9 @@ type record struct {
 	lastSeen   time.Duration
 	// lastSilent is when it was last dead, paused or out of reach, as far as this sender could tell.
 	lastSilent time.Duration
+	// absences has the times at which it has lately fallen silent, and absent says that the last of those silences goes on.
+	absences []time.Duration
+	absent   bool
 
 	state    State
 	evidence Evidence
@@ -171,6 +174,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 		r.incarnation = connection.Incarnation
 		r.until, r.lastSilent = min(r.until, now), now
 	}
+	j.noteAbsence(now, r)
 	switch {
 	case connection == nil || connection.Reading.Silent: // a dead relay is not a sick one
 		r.lastSilent = now
@@ -228,6 +232,9 @@ func (j *Judge) step(now time.Duration, r *record) {
 	if !found || !r.accused.Lasts() {
 		evidence, found = j.shortfall(now, r)
 	}
+	if !found {
+		evidence, found = j.comesAndGoes(now, r)
+	}
 	j.compareWithIdleSiblings(now, r)
 	j.observeCut(now, r)
 
@@ -239,7 +246,7 @@ func (j *Judge) step(now time.Duration, r *record) {
 			j.move(r, Healthy)
 		}
 	case Sick:
-		if !j.hasSymptoms(r) {
+		if !j.hasSymptoms(now, r) {
 			j.move(r, Recovering)
 		}
 	case Recovering:
@@ -257,7 +264,7 @@ func (j *Judge) step(now time.Duration, r *record) {
 
 func (j *Judge) stepRecovering(now time.Duration, r *record) {
 	switch {
-	case j.hasSymptoms(r):
+	case j.hasSymptoms(now, r):
 		j.move(r, Sick)
 	case now < r.until:
 	case r.failedToReceive:
@@ -270,7 +277,7 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 
 func (j *Judge) stepProbing(now time.Duration, r *record) {
 	switch {
-	case j.hasSymptoms(r) || r.failing.Level() > noticeable || now >= r.until && !r.carrying.Lasts():
+	case j.hasSymptoms(now, r) || r.failing.Level() > noticeable || now >= r.until && !r.carrying.Lasts():
 		r.until = now + r.betweenProbes.Next()
 		j.move(r, Sick)
 	case now >= r.until:

@@ -17,13 +17,23 @@ type Pauses struct {
 	lastRan time.Duration
 	started bool
 	share   float64
+	// The last pause that was longer than a second had this length, and ended at this time.
+	longPause, longPauseEnd time.Duration
 }
 
 // Ran says that the process is running. Call it at least ten times a second, from a goroutine that waits for nothing else.
 // One pause counts for a second at most, however long it was: a process that stopped once, and now runs, is not sick.
+// But if it has stopped again before it had run for twice as long, the second pause counts for as much as the first lasted.
 func (p *Pauses) Ran(now time.Duration) {
-	gap := min(now-p.lastRan, longestObservation)
 	if p.started {
+		gap, limit := now-p.lastRan, longestObservation
+		if p.lastRan-p.longPauseEnd < 2*p.longPause {
+			limit = p.longPause
+		}
+		if gap > longestObservation {
+			p.longPause, p.longPauseEnd = gap, now
+		}
+		gap = min(gap, limit)
 		kept := math.Exp(-float64(gap) / float64(pausesOver))
 		p.share *= kept
 		if gap >= shortestPause {

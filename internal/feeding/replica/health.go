@@ -171,6 +171,9 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	if h.budgetLowered.Swap(false) {
 		h.judge.Excuse(now + budget.Window + 2*health.Patience(n.options.Target))
 	}
+	if slices.Contains(h.findings.Load().suspected, self) {
+		h.judge.Excuse(now + health.Patience(n.options.Target)) // a sick sender sees its own faults in whichever relay it feeds
+	}
 	h.judge.Step(now, all.remoteRelays)
 	process := *h.process.Load()
 	h.neighbourhood.SetSlowdown(process.Slowdown)
