@@ -66,14 +66,12 @@ func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
 		}
 	}
 	faults := []struct {
-		name  string
-		lends bool
-		do    func(w *world)
+		name string
+		do   func(w *world)
 	}{
-		{"dead", true, func(w *world) { w.stop(w.named(owner)); w.after(outage, func() { w.start(w.named(owner)) }) }},
-		{"isolated", true, func(w *world) { cutFrom(w, replica.Origin, replica.Relay) }},
-		{"cut from the origin", true, func(w *world) { cutFrom(w, replica.Origin) }},
-		{"cut from its sibling", false, func(w *world) { w.cutFor([2]string{owner, borrower}, outage) }},
+		{"dead", func(w *world) { w.stop(w.named(owner)); w.after(outage, func() { w.start(w.named(owner)) }) }},
+		{"isolated", func(w *world) { cutFrom(w, replica.Origin, replica.Relay) }},
+		{"cut from the origin", func(w *world) { cutFrom(w, replica.Origin) }},
 	}
 	eachLoaded(t, func(w *world) {
 		expect := func(when string, least, most float64) {
@@ -84,13 +82,20 @@ func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
 		for _, fault := range faults {
 			fault.do(w)
 			w.run(outage-step, w.train)
-			if fault.lends {
-				expect("with the owner "+fault.name, 0.9, 1)
-			} else {
-				expect("with the owner "+fault.name, 0.49, 0.51)
-			}
+			expect("with the owner "+fault.name, 0.9, 1)
 			w.run(outage, w.train)
 			expect("after the owner was "+fault.name, 0.49, 0.51)
 		}
+
+		// An owner that is cut only from its sibling never lends. Once one of the two has been found sick, the shares follow the jobs.
+		w.cutFor([2]string{owner, borrower}, outage)
+		w.run(outage-step, w.train, func() {
+			if len(w.foundSick()) == 0 {
+				expect("with the owner cut from its sibling", 0.49, 0.51)
+			}
+		})
+		expect("with the owner cut from its sibling, which is found sick", 0.04, 0.06)
+		w.run(2*outage, w.train)
+		expect("after the owner was cut from its sibling", 0.49, 0.51)
 	})
 }

@@ -9,14 +9,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // docs/guarantees.md: a sick relay costs no more than a dead one. With one dead, the other answers for the whole shard.
 func TestSiblingsThatAreCutOnlyFromEachOtherLeaveOneOfThemReady(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	faults := map[string]func(w *world, one, other *node){
 		"control: one is dead": func(w *world, one, _ *node) { w.stop(one) },
 		"they cannot talk":     func(w *world, one, other *node) { w.cutBothWays(one, other, time.Hour) },

@@ -59,6 +59,9 @@ func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.D
 		return 6 * j.patience
 	case j.shaky(now, witness):
 		return 3 * j.patience
+	case evidence.Cause == CutFromRegion && evenlyCut(r.connection, witness.connection) && !r.connection.Report.About(witness.name).NoHosts:
+		// Hosts may notice a fault later than the relays do, and their word counts for more than a name.
+		return j.patience
 	case evidence.Cause == CutFromRegion && !evidence.Total:
 		// Rows are only slow, as in a burst of writes, which the witness's own rows may show a little later.
 		return 2 * j.patience

@@ -124,18 +124,20 @@ func regionEvidence(suspect, witness *Peer) (evidence Evidence, found bool) {
 	case against.Hosts > inReturn.Hosts:
 		// A witness that is not ready would leave all its hosts waiting while it caught up, for the sake of a few.
 		return evidence, witness.Report.Ready || against.MostHosts
-	case !evenlyCut(suspect, witness) || !against.NoHosts || !inReturn.NoHosts:
+	case !evenlyCut(suspect, witness):
 		return evidence, false
+	case witness.Report.Ready != suspect.Report.Ready:
+		return evidence, witness.Report.Ready
 	}
-	// The two are their partitions' only hosts. If each kept its jobs, both would go stale on the other's
-	// partitions. All senders must pick the same one, without talking to each other, so the name decides.
-	return evidence, witness.Report.Ready && (!suspect.Report.Ready || witness.Name < suspect.Name)
+	// If each kept its jobs, both would go stale on the other's partitions, where a death would have left one ready.
+	// All senders must pick the same one, without talking to each other, so the name decides.
+	return evidence, witness.Name < suspect.Name
 }
 
 // evenlyCut reports whether two siblings cannot talk, and the hosts take no side.
 func evenlyCut(a, b *Peer) bool {
 	aboutB, aboutA := a.Report.About(b.Name), b.Report.About(a.Name)
-	return aboutA.Unreachable && aboutB.Unreachable && aboutA.Hosts == aboutB.Hosts
+	return aboutA.Unreachable && aboutB.Unreachable && aboutA.Hosts == aboutB.Hosts && aboutA.NoHosts == aboutB.NoHosts
 }
 
 // SendsSlowly reports whether a relay's own connections to other regions show that it is at fault:

@@ -214,7 +214,7 @@ func TestHostsDecideBetweenRelaysThatCannotTalk(t *testing.T) {
 		{19, 0, true, []string{"a"}},
 		{1, 0, true, []string{"a"}},
 		{2, 3, true, []string{"b"}},
-		{0, 0, true, nil},
+		{0, 0, true, []string{"b"}},
 		{1, 0, false, nil},
 		{19, 0, false, []string{"a"}},
 	} {
@@ -229,17 +229,36 @@ func TestHostsDecideBetweenRelaysThatCannotTalk(t *testing.T) {
 	}
 }
 
-func TestRelaysThatCannotTalkKeepTheirJobsUnlessTheyAreTheOnlyHosts(t *testing.T) {
+func TestOneOfTwoRelaysThatCannotTalkTakesAllTheJobs(t *testing.T) {
+	for _, each := range []struct {
+		noHosts, aIsReady, bIsReady bool
+		sick                        string
+	}{
+		{false, true, true, "b"},
+		{true, true, true, "b"},
+		{false, false, false, "b"},
+		{false, false, true, "a"},
+	} {
+		c := newCourt(t)
+		c.cutApart(0, 0)
+		c.a.Report.Complaints[0].NoHosts, c.b.Report.Complaints[0].NoHosts = each.noHosts, each.noHosts
+		c.a.Report.Ready, c.b.Report.Ready = each.aIsReady, each.bIsReady
+		c.run(10 * target)
+		c.expect(1, each.sick)
+	}
+}
+
+func TestANameDoesNotDecideBeforeTheHostsHaveSpoken(t *testing.T) {
 	c := newCourt(t)
+	c.run(target)
 	c.cutApart(0, 0)
+	c.run(1500 * time.Millisecond)
+	c.a.Report.Complaints[0].NoHosts = true // it has noticed that it reaches none
 	c.run(target)
 	c.expect(0)
-	if cuts := c.judge.Cuts(); len(cuts) != 1 {
-		t.Fatalf("the cuts are %v", cuts)
-	}
-	c.a.Report.Complaints[0].NoHosts, c.b.Report.Complaints[0].NoHosts = true, true
-	c.run(target)
-	c.expect(1, "b")
+	c.b.Report.Complaints[0].Hosts = 1
+	c.run(2 * time.Second)
+	c.expect(1, "a")
 }
 
 func TestLyingHostsAloneMoveNothing(t *testing.T) {

@@ -83,9 +83,6 @@ type record struct {
 	lastHeavyLoss time.Duration
 	// lastUnsteady is when it last said that its process was.
 	lastUnsteady time.Duration
-	// cut is for [Judge.Cuts], and cutFrom names the sibling.
-	cut     Symptom
-	cutFrom string
 
 	// A relay that has no load is probed when a sibling fails, to see whether it would do better.
 	comparedWith             string
@@ -145,7 +142,6 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 		starved:  NewSymptom(6 * j.patience),
 		carrying: NewSymptom(window),
 		accused:  NewSymptom(window),
-		cut:      NewSymptom(2 * j.patience),
 
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
@@ -236,7 +232,6 @@ func (j *Judge) step(now time.Duration, r *record) {
 		evidence, found = j.comesAndGoes(now, r)
 	}
 	j.compareWithIdleSiblings(now, r)
-	j.observeCut(now, r)
 
 	switch r.state {
 	case Healthy, OnTrial:
@@ -341,30 +336,4 @@ func (j *Judge) Verdicts() (verdicts []Verdict) {
 		verdicts = append(verdicts, Verdict{Relay: r.name, State: r.state, Evidence: r.evidence, Replaceable: replaceable})
 	}
 	return verdicts
-}
-
-// Cuts names one of each two siblings that cannot talk, though both get rows to their hosts.
-// Neither loses a job, but each goes stale on the other's partitions, so an operator should know.
-func (j *Judge) Cuts() (cuts []Verdict) {
-	for _, r := range j.inOrder() {
-		if r.cut.Lasts() && !r.state.verdictInForce() {
-			cuts = append(cuts, Verdict{Relay: r.name, State: r.state, Evidence: Evidence{Cause: CutFromRegion, Witness: r.cutFrom}})
-		}
-	}
-	return cuts
-}
-
-// observeCut waits for the hosts to have their say, since they may notice a fault later than the relays do.
-func (j *Judge) observeCut(now time.Duration, r *record) {
-	severity := -Present
-	for _, other := range j.siblings(r) {
-		if other.name < r.name && !other.state.verdictInForce() && j.settled(now, r, other) && evenlyCut(r.connection, other.connection) {
-			severity, r.cutFrom = Present, other.name
-			// Verdicts take longer when both are short of CPU, and this must not name the sound one meanwhile.
-			if r.slowdown().SharedWith(other.slowdown()) {
-				severity /= 3
-			}
-		}
-	}
-	r.cut.Observe(now, severity)
 }

@@ -184,7 +184,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
 	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
 	found := &findings{verdicts: h.judge.Verdicts(), stuck: h.neighbourhood.Stuck()}
-	found.notices = append(h.judge.Cuts(), h.neighbourhood.Bypassed(self)...)
+	found.notices = h.neighbourhood.Bypassed(self)
 	for _, verdict := range found.verdicts {
 		report.Verdicts = append(report.Verdicts, verdict.Relay)
 	}
