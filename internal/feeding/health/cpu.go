@@ -17,9 +17,9 @@ const (
 	muchSlower = 4
 )
 
-// SharedWith reports whether another node is short of CPU too, and not by much less than this one.
+// SharedWith reports whether this node is short of CPU, and another is too, and not by much less.
 // Then evidence against this one counts only if a shortage of CPU cannot explain it.
-func (s Slowdown) SharedWith(other Slowdown) bool { return other > 0 && !s.FarExceeds(other) }
+func (s Slowdown) SharedWith(other Slowdown) bool { return s > 0 && other > 0 && !s.FarExceeds(other) }
 
 // FarExceeds reports whether this node is much shorter of CPU than another.
 func (s Slowdown) FarExceeds(other Slowdown) bool { return s >= muchSlower*max(other, 1) }

@@ -289,7 +289,7 @@ func TestTrialsOfARelayThatFailsOnlyAtWorkGrowRare(t *testing.T) {
 			c.a.Report.Trouble = SlowToSend
 		}
 	})
-	c.expect(9, "a") // after 0.6, 1.2, 2.4 and 4.8 targets
+	c.expect(9, "a") // after about 1, 1, 2 and 4 targets
 }
 
 func TestRelaysThatAreAllPausedAreNotBlamed(t *testing.T) {

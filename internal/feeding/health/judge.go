@@ -65,6 +65,8 @@ type record struct {
 
 	state    State
 	evidence Evidence
+	// firstVerdict is when it was last found sick other than in a relapse.
+	firstVerdict time.Duration
 	// failedToReceive: that has been a symptom since the verdict, whatever the evidence is now. So a probe must be passed.
 	failedToReceive bool
 	// until is the end of the back-off, of the probe or of the trial.
@@ -286,10 +288,16 @@ func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
 	early := r.until-now > j.trialLength()/2
 	if relapse := r.state == OnTrial && (early || r.evidence.Cause == evidence.Cause); !relapse {
 		r.betweenTrials.Reset()
+		r.firstVerdict = now
 	}
 	wait := r.betweenTrials.Next()
-	if evidence.Cause == CutFromRegion || evidence.Cause == SlowToSend {
-		wait *= 3 // these may show only under load, and no probe can look for them
+	switch evidence.Cause {
+	case CutFromRegion:
+		wait *= 3 // it may show only under load, and no probe can look for that
+	case SlowToSend:
+		// Only real work shows it, so each trial moves jobs twice, and the first must not come soon. After that the
+		// relay waits for as long as it has been sick, so that the verdict outlasts the fault by no more than the fault lasted.
+		wait = min(max(now-r.firstVerdict, j.trialLength()), 3*r.betweenTrials.Longest)
 	}
 	r.evidence, r.until = evidence, now+wait
 	r.betweenProbes.Reset()
