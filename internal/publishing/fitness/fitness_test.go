@@ -89,6 +89,9 @@ func (s *site) groupsLed() [][]int {
 		for step := range s.nodes {
 			i := (group + step) % len(s.nodes)
 			state := s.nodes[i].report.State
+			if s.nodes[i].report.Yielding {
+				continue
+			}
 			if state == fitness.Healthy || state == fitness.OnTrial && step == 0 && group >= len(s.nodes) {
 				leader = i
 				break

@@ -29,6 +29,8 @@ type Report struct {
 	State State
 	// Evidence is why it is sick, or was before its trial.
 	Evidence string `json:",omitempty"`
+	// Yielding says that it leaves its groups to the others for a while, though it is not sick, to see whether they do better.
+	Yielding bool `json:",omitempty"`
 	// Depositions counts the times that it has lately lost groups which it was not handing over.
 	Depositions int
 	// Stuck lists the relays that it feeds and may not be getting through to; see [RelaysToProbe].
@@ -77,6 +79,7 @@ type Judge struct {
 	symptoms    map[string]*symptom
 	depositions []time.Duration
 	frontiers   frontiers
+	slowPaths   slowPaths
 	// loneWitnessFrom is when one relay's evidence will count again.
 	loneWitnessFrom time.Duration
 }
@@ -95,6 +98,7 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 	return &Judge{
 		patience: patience, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
 		frontiers: frontiers{target: target, patience: patience, recoveringUntil: map[string]time.Duration{}},
+		slowPaths: slowPaths{patience: patience, paths: map[string]*slowPath{}},
 		backoff:   health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
 	}
 }
@@ -109,7 +113,10 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	j.countDepositions(now, own.Deposed && !pausedByOverload)
 	j.observe(now, own, peers)
 
-	evidence, hasSymptom := j.lastingSymptom()
+	evidence, hasSymptom := j.compareByYielding(now, own, peers)
+	if !hasSymptom {
+		evidence, hasSymptom = j.lastingSymptom()
+	}
 	switch inState := now - j.since; {
 	case j.state != Sick && hasSymptom:
 		j.evidence, j.wait = evidence, j.backoff.Next()
@@ -120,14 +127,26 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 		j.log.Info("this node shows no symptoms, and takes one group on trial")
 	case j.state == OnTrial && own.AwaitsGroup:
 		j.since = now // a node that is too far behind to be handed its group has proved nothing
-	case j.state == OnTrial && inState >= trialLength*j.patience && j.isClear():
+	case j.state == OnTrial && inState >= trialLength*j.patience && j.isClear() && !j.slowPaths.yielding:
 		j.evidence, j.loneWitnessFrom = "", now+j.backoff.Longest
 		j.move(now, Healthy)
 		j.log.Info("this node has recovered, and takes its groups back")
 	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()
 	}
-	return &Report{State: j.state, Evidence: j.evidence, Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own}
+	return &Report{
+		State: j.state, Evidence: j.evidence, Yielding: j.slowPaths.yielding,
+		Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own,
+	}
+}
+
+func (j *Judge) compareByYielding(now time.Duration, own Vitals, peers []*Report) (evidence string, found bool) {
+	before := j.slowPaths.yielding
+	evidence, found = j.slowPaths.step(now, own, j.state, peers)
+	if j.slowPaths.yielding && !before {
+		j.log.Info("this node's rows are held up, and it hands its groups over for a while to see whether another does better")
+	}
+	return evidence, found
 }
 
 func (j *Judge) move(now time.Duration, to State) { j.state, j.since = to, now }

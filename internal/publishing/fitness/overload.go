@@ -24,6 +24,9 @@ func isOverloaded(own Vitals, peers []*Report) bool {
 	return own.Slowdown > 0 && anotherIsSick && leadsMost
 }
 
+// farLess is a part of what another node delivers that no shared shortage of CPU explains.
+const farLess = 0.4
+
 // deliversFarLess reports whether a node gets far fewer bytes to a region than each other leader does.
 // Nodes that are equally short of CPU deliver about as many bytes, however many groups each leads.
 func deliversFarLess(region string, own Vitals, peers []*Report) bool {
@@ -32,7 +35,7 @@ func deliversFarLess(region string, own Vitals, peers []*Report) bool {
 		return true // the finding rests on probes, which take no CPU
 	}
 	link := own.Links[region]
-	return link.Delivered < 0.4*min(others.delivered/float64(others.leaders), link.Due)
+	return link.Delivered < farLess*min(others.delivered/float64(others.leaders), link.Due)
 }
 
 // steady is the part of the time for which a process runs if its pauses are too few to explain anything.

@@ -45,6 +45,8 @@ type Link struct {
 	Delivered, Due float64
 	// Backlogged says that the node had more to send nearly all the time.
 	Backlogged bool
+	// HeldUp says that the connection which delivered most was stalled, or sent things twice, for most of the time.
+	HeldUp bool `json:",omitempty"`
 	// Relays counts the connections that had more to send for most of the time.
 	Relays int
 	// Quality is 1 if the best of the connections neither stalled nor sent anything twice, and 0 if it always did.
@@ -150,6 +152,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 
 // measureLink sums up the connections to one region. It leaves out those that have only just opened.
 func measureLink(connections []budget.Progress, egressIsFull bool) (link Link, measured bool) {
+	var busiest uint64
 	for _, connection := range connections {
 		if connection.Open < interval/2 {
 			continue
@@ -166,7 +169,11 @@ func measureLink(connections []budget.Progress, egressIsFull bool) (link Link, m
 			link.Relays++
 		}
 		resent := min(1, float64(connection.Resent)/float64(max(connection.Segments, 1)))
-		link.Quality = max(link.Quality, (1-stalled)*(1-resent))
+		quality := (1 - stalled) * (1 - resent)
+		link.Quality = max(link.Quality, quality)
+		if connection.Delivered > busiest {
+			busiest, link.HeldUp = connection.Delivered, quality < failingQuality
+		}
 	}
 	return link, measured
 }

@@ -55,6 +55,9 @@ func (g *group) unfit() bool {
 	if g.node.fitness == nil {
 		return false
 	}
+	if g.node.fitness.Yielding {
+		return true
+	}
 	switch g.node.fitness.State {
 	case fitness.Sick:
 		return true
