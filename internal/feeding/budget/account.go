@@ -24,9 +24,9 @@ const (
 	// further ahead than catchUp*Window + burst, plus a turn and a socket's queue.
 	settle = 500 * time.Millisecond
 
-	// intake is how many bytes a node may read from a link for each that it may
+	// Intake is how many bytes a node may read from a link for each that it may
 	// send on it. An acknowledgement is up to a fifteenth of the segment it answers.
-	intake = 12
+	Intake = 12
 
 	steps = int64(Window/Step) + 1
 )
@@ -134,6 +134,6 @@ func (a *account) read(bytes float64) time.Duration {
 	if a.next == 0 {
 		return math.MaxInt64
 	}
-	a.readUntil = max(a.readUntil, a.now-burst) + time.Duration(bytes/(intake*a.next)*float64(time.Second))
+	a.readUntil = max(a.readUntil, a.now-burst) + time.Duration(bytes/(Intake*a.next)*float64(time.Second))
 	return max(0, a.readUntil-a.now)
 }

@@ -98,6 +98,10 @@ type Conn struct {
 	padding          int
 	remoteBacklogged bool
 	remoteCongested  bool
+	// paddingLimit is what the remote is told, and remotePaddingLimit what it has said. Zero is no limit.
+	paddingLimit, remotePaddingLimit uint32
+	// nextPadding is when the remote's limit allows more.
+	nextPadding time.Duration
 }
 
 // New returns a connection that has just opened. wake, which must not block, says that Next may have something to send.
@@ -172,6 +176,7 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 	c.remoteBacklogged = frame.Backlogged
 	c.meter.SetRemoteFrameWait(time.Duration(frame.HeldMs) * time.Millisecond)
 	c.remoteCongested = frame.Congested
+	c.remotePaddingLimit = frame.PaddingLimit
 	c.ping = frame.Ping
 	c.pingArrived = now
 	for _, stream := range c.streams {

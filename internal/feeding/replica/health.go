@@ -196,6 +196,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	}
 	h.findings.Store(found)
 	n.padConnections(now, peers, slices.Contains(found.suspected, self))
+	limitPadding(self, peers)
 }
 
 func (h *checkups) trouble(now time.Duration, remoteRelays []health.Peer) health.Cause {
@@ -266,6 +267,26 @@ func (n *Node) padConnections(now time.Duration, peers []*Peer, suspected bool) 
 			streams = max(1, streamsTo(now, p.Remote.Site, peers)/2)
 		}
 		p.SetPadding(streams)
+	}
+}
+
+// limitPadding tells the senders that have found this relay sick how fast they may probe it. A relay that imports nothing has little
+// share of the way back, and reads only as much as it can acknowledge with that. It would fail every faster probe, however well it was.
+func limitPadding(self string, peers []*Peer) {
+	const leftForPings = 0.2
+	probes := func(p *Peer) bool { return !p.Local() && slices.Contains(p.healthReport().Verdicts, self) }
+	probers := map[string]float64{}
+	for _, p := range peers {
+		if probes(p) {
+			probers[p.Remote.Site]++
+		}
+	}
+	for _, p := range peers {
+		limit := 0.0
+		if probes(p) {
+			limit = (1 - leftForPings) * budget.Intake * p.Rate() / probers[p.Remote.Site]
+		}
+		p.LimitPadding(limit)
 	}
 }
 

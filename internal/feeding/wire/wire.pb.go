@@ -115,6 +115,8 @@ type Frame struct {
 	HeldMs uint32 `protobuf:"varint,123,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// Ignored. It loads a connection, to show what that can carry.
 	Padding []byte `protobuf:"bytes,122,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Set with a ping, to a sender that has found this relay sick: the most bytes of padding a second that its own budget lets it read.
+	PaddingLimit uint32 `protobuf:"varint,124,opt,name=padding_limit,json=paddingLimit,proto3" json:"padding_limit,omitempty"`
 	// Set with a ping, between sites: rows are waiting, and yet the connection carries much less than the budget allows.
 	Congested bool `protobuf:"varint,130,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Set with a ping, to the relay whose share the sender may borrow. Replaces the last one.
@@ -261,6 +263,13 @@ func (x *Frame) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Frame) GetPaddingLimit() uint32 {
+	if x != nil {
+		return x.PaddingLimit
+	}
+	return 0
 }
 
 func (x *Frame) GetCongested() bool {
@@ -3498,7 +3507,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xe0\x05\n" +
+	"wire.proto\x12\ffreshet.wire\"\x85\x06\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3516,7 +3525,8 @@ const file_wire_proto_rawDesc = "" +
 	"backlogged\x18y \x01(\bR\n" +
 	"backlogged\x12\x17\n" +
 	"\aheld_ms\x18{ \x01(\rR\x06heldMs\x12\x18\n" +
-	"\apadding\x18z \x01(\fR\apadding\x12\x1d\n" +
+	"\apadding\x18z \x01(\fR\apadding\x12#\n" +
+	"\rpadding_limit\x18| \x01(\rR\fpaddingLimit\x12\x1d\n" +
 	"\tcongested\x18\x82\x01 \x01(\bR\tcongested\x129\n" +
 	"\n" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
