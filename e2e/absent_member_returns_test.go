@@ -73,6 +73,7 @@ func (c cluster) expectTwoDisksWithoutOneFollower(returned *local.Process) {
 // Two members go on without the third, and lose what only that one holds, as the operator has accepted.
 // The third then comes back. It must give up its data, and every later publish must be on two disks.
 func TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns(t *testing.T) {
+	t.Parallel()
 	for name, rolledBack := range map[string]bool{"the override lost entries": true, "control: it lost none": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -149,6 +150,7 @@ func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T
 // As in TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns, but the two that go on elect a leader in a term that the absent member has seen too.
 // Its lost entries then pass for theirs. It must not come to lead without what was acknowledged after the override.
 func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
+	t.Parallel()
 	for name, rolledBack := range map[string]bool{"the override lost entries": true, "control: it lost none": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -223,6 +225,7 @@ func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
 // docs/recovery.md says that what was published onto the backup is lost when the origin goes back,
 // and that nothing is deleted. So the newer folders' rows must be there in the end.
 func TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows(t *testing.T) {
+	t.Parallel()
 	for name, nodeByNode := range map[string]bool{"node by node": true, "control: all at once": false} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()

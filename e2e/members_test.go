@@ -51,6 +51,7 @@ func (c cluster) awaitWarning(code, subject string) {
 }
 
 func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
+	t.Parallel()
 	for role, seat := range map[string]int{"leader": 0, "follower": 2} {
 		t.Run(role, func(t *testing.T) {
 			c := start(t, smallest())

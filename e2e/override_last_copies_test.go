@@ -35,6 +35,7 @@ func (c cluster) leaveBehind(trainer *trainer, missed func()) {
 
 // One disk is lost, which is within the assumptions of promise 1. The other holder of the rows is only down, and comes back.
 func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
+	t.Parallel()
 	for name, override := range map[string]bool{"control": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -97,6 +98,7 @@ func TestAnOverrideKeepsWhatAConnectedRegionHolds(t *testing.T) {
 // No disk is lost and no node crashes. The operator is on the small side of a cut, and takes the other two nodes for dead.
 // They go on acknowledging publishes, while the node that was overridden acknowledges none.
 func TestAnOverrideBehindACutKeepsWhatTheMajorityAcknowledges(t *testing.T) {
+	t.Parallel()
 	for name, override := range map[string]bool{"control": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, smallest())

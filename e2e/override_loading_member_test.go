@@ -16,6 +16,7 @@ import (
 // One machine is gone for good, and the other two are started again, so the operator overrides, as status says.
 // One of the two is up, but has yet to finish loading its checkpoint. It alone holds some acknowledged publishes.
 func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
+	t.Parallel()
 	for name, overrideWhen := range map[string]string{
 		"while it loads":              "it is loading its checkpoint",
 		"control: when it has loaded": "cannot trust its disk",

@@ -235,6 +235,7 @@ func (c cluster) loseAnEdit(lost, afterwards []string) *trainer {
 
 // The runbook suggests `bound: off` for an outage of the origin, which is when a backup is likely to be restored.
 func TestAfterARestoreHostsGoByTheOriginsBound(t *testing.T) {
+	t.Parallel()
 	const bound = 8 * time.Second
 	for name, lost := range map[string][]string{"control": nil, "lost": {"bound: 8s", "bound: off"}} {
 		t.Run(name, func(t *testing.T) {
@@ -260,6 +261,7 @@ func TestAfterARestoreHostsGoByTheOriginsBound(t *testing.T) {
 }
 
 func TestAfterARestoreHostsGoByTheOriginsTables(t *testing.T) {
+	t.Parallel()
 	with := func(dimension int) []string {
 		return []string{"tables:\n", fmt.Sprintf("tables:\n  - {name: extra, format: fp32, dimension: %d}\n", dimension)}
 	}
