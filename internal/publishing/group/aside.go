@@ -96,3 +96,19 @@ func (m *member) setAside(why string, outvoted bool) {
 		})
 	})
 }
+
+// setCheckpointAside is for a checkpoint that the machine has loaded, and from which no member can be made.
+// The next member's snapshot will replace it, and an override may have gone on without its rows by then.
+func (g *group) setCheckpointAside(why string) {
+	g.log.Warn("setting this node's checkpoint of the group aside", "reason", why)
+	g.busy = "it is setting its rows aside"
+	g.node.run(Lane(g.number), func(now time.Duration) error {
+		if err := g.node.options.SetAside(now, Aside{Group: g.number}); err != nil {
+			return fmt.Errorf("set the rows of group %d aside: %w", g.number, err)
+		}
+		return nil
+	}, func(time.Duration) {
+		g.busy = ""
+		g.vacate(why)
+	})
+}

@@ -199,11 +199,15 @@ func (m *member) saveCheckpoint(then func()) {
 }
 
 // loadCheckpoint runs on the machine's lane. It leaves alone the checkpoint of another id.
-func (g *group) loadCheckpoint(now time.Duration, id uint64) (header imageHeader, err error) {
+func (g *group) loadCheckpoint(now time.Duration, id uint64) (imageHeader, error) {
+	return g.loadCheckpointIf(now, func(member uint64) bool { return member == id })
+}
+
+func (g *group) loadCheckpointIf(now time.Duration, wanted func(member uint64) bool) (header imageHeader, err error) {
 	name := g.checkpointName()
 	err = checkpoint.Read(g.node.options.Folder, name, name, func(r io.Reader) (err error) {
 		header, err = readImageHeader(r)
-		if err != nil || header.Member != id {
+		if err != nil || !wanted(header.Member) {
 			return err
 		}
 		return g.machine.Load(now, r)

@@ -95,7 +95,7 @@ func (g *group) recover(stored *wal.Group) {
 	var saved imageHeader
 	var failure error
 	g.node.run(Lane(g.number), func(now time.Duration) error {
-		saved, failure = g.loadCheckpoint(now, c.ID)
+		saved, failure = g.loadCheckpointIf(now, func(member uint64) bool { return stored == nil || member == c.ID })
 		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, disk.ErrDamaged) {
 			return nil
 		}
@@ -104,6 +104,10 @@ func (g *group) recover(stored *wal.Group) {
 		g.busy, g.changedAt = "", now
 		g.lost = g.lost || !errors.Is(failure, fs.ErrNotExist)
 		switch {
+		case stored == nil && failure == nil:
+			g.setCheckpointAside("its log is damaged or missing")
+		case stored == nil && errors.Is(failure, disk.ErrDamaged):
+			g.onMachine(func(time.Duration) { g.machine.Drop() }, nil) // it may have loaded a part
 		case c.ID == 0:
 		case errors.Is(failure, disk.ErrDamaged):
 			g.vacate(failure.Error())
@@ -114,7 +118,8 @@ func (g *group) recover(stored *wal.Group) {
 }
 
 func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
-	if saved.Member != c.ID {
+	loaded := saved.Member == c.ID
+	if !loaded {
 		saved = imageHeader{Roster: c.Roster}
 		if c.Base == founding {
 			saved.At = founding
@@ -131,7 +136,11 @@ func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
 		}
 	}
 	if s.base.Index > saved.At.Index || stored.State.Commit > max(s.last().Index, saved.At.Index) {
-		g.vacate("its checkpoint is missing, or older than its log needs")
+		if loaded {
+			g.setCheckpointAside("its checkpoint is older than its log needs")
+		} else {
+			g.vacate("its checkpoint is missing")
+		}
 		return
 	}
 	g.node.rounds.grow(s.entries)

@@ -1,0 +1,70 @@
+package group_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// overrideBesideDamage loses one disk while a member is down, and damages the files of the third that have
+// a prefix. Its other files are then the last copy of some rows, which must outlive the override.
+func overrideBesideDamage(t *testing.T, damaged, intact string) {
+	w := newWorld(*from, 3, 1)
+	w.checkpointBytes = 4 << 10
+	r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+	w.rescues = r
+	if err := w.play(func() {
+		for _, m := range w.machines {
+			m.start()
+		}
+		r.publish()
+		r.awaitWhole()
+		emptied, keeper, laggard := w.machines[0], w.machines[1], w.machines[2]
+		laggard.keepDown()
+		missedFrom := len(r.writes)
+		w.run(30 * time.Second)
+		w.calm = true
+		w.run(time.Second)
+
+		folder := keeper.folder.Clone()
+		names, _ := folder.List()
+		for _, name := range names {
+			if strings.HasPrefix(name, damaged) {
+				folder.FlipBit(name, 100)
+			}
+		}
+		held, owed := readFiles(folder, intact), 0
+		for _, missed := range r.writes[missedFrom:] {
+			if missed.owed = missed.acknowledged && bytes.Contains(held, missed.value); missed.owed {
+				owed++
+			}
+		}
+		if owed == 0 {
+			w.violate("the story did not unfold")
+		}
+		emptied.swapDisk(disk.NewMemory())
+		keeper.swapDisk(folder.Clone())
+		if !r.recover() {
+			w.violate("no member is left")
+		}
+		r.checkRows(w.leader(0), r.merge())
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOverrideKeepsTheCheckpointOfAMemberWhoseLogIsDamaged(t *testing.T) {
+	overrideBesideDamage(t, wal.SegmentPrefix, "group-0")
+}
+
+func TestAnOverrideKeepsTheLogOfAMemberWhoseCheckpointIsDamaged(t *testing.T) {
+	if knownbug.StillFails(t, "was acknowledged and on a disk, and is gone") {
+		return
+	}
+	overrideBesideDamage(t, "group-0", wal.SegmentPrefix)
+}
