@@ -344,3 +344,37 @@ func TestAnImportFailsUntilTheOperatorHasChosenForDoubtfulRows(t *testing.T) {
 		}
 	}
 }
+
+// There are more layers than partitions, so some files have several. Each layer must be judged by its own version.
+func TestASalvageBringsBackDenseLayersThatShareAFile(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	layers := 2*c.origin().Partitions() + 2
+	publishLayers := func(first, step int) {
+		for id := first; id < layers; id += step {
+			values := client.Encode(nil, client.FP32, trainer.nudge(rowName{"tower", uint64(id)}, 3+id))
+			c.must(trainer.publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{uint64(id)}, Values: values}))
+		}
+	}
+	publishLayers(0, 1)
+	backups := c.backUpOrigin()
+	publishLayers(1, 2)
+	c.awaitEqual(trainer)
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+	relays := c.Relays["europe"]
+	c.stopAll(relays...)
+	snapshot := t.TempDir()
+	if output, err := c.salvageLossCommand(snapshot, []string{relays[0].Data, relays[1].Data}, "--partial").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.startAll(relays...)
+	c.overrideOnceRegionsAreSafe()
+	c.mustCommand("import", snapshot)
+	got := c.model()
+	for name, want := range trainer.model() {
+		if !bytes.Equal(got[name].value, want.value) {
+			t.Errorf("%v was not brought back", name)
+		}
+	}
+}

@@ -107,10 +107,24 @@ func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileR
 	return nil
 }
 
+// readVersions returns the version of each row.
 func (c chunk) readVersions() ([]uint64, error) {
-	name, tensors := c.table.Name+".versions", c.source.header.Tensors
-	at := slices.IndexFunc(tensors, func(tensor safetensors.Tensor) bool { return tensor.Name == name && tensor.Bytes == 8*c.rows })
-	if at < 0 {
+	if c.table.Dimension > 0 {
+		return c.readColumn("versions", c.first, c.count)
+	}
+	// Each layer is a block of its own, but a file has one list of ids and one of versions for all its layers.
+	ids, err := c.readColumn("ids", 0, int64(c.source.listed.Rows))
+	if err != nil {
+		return nil, err
+	}
+	return c.readColumn("versions", int64(slices.Index(ids, c.layer)), 1)
+}
+
+// readColumn reads part of a salvaged file's ids or versions.
+func (c chunk) readColumn(column string, first, count int64) ([]uint64, error) {
+	name, tensors := c.table.Name+"."+column, c.source.header.Tensors
+	at := slices.IndexFunc(tensors, func(tensor safetensors.Tensor) bool { return tensor.Name == name })
+	if at < 0 || first < 0 || count < 0 || count > tensors[at].Bytes/8-first {
 		return nil, fmt.Errorf("it has no %s for its rows: salvage again", name)
 	}
 	file, err := c.source.open()
@@ -118,10 +132,10 @@ func (c chunk) readVersions() ([]uint64, error) {
 		return nil, err
 	}
 	defer file.Close()
-	packed, versions := make([]byte, 8*c.count), make([]uint64, c.count)
-	if _, err := file.ReadAt(packed, tensors[at].Offset+8*c.first); err != nil {
+	packed, numbers := make([]byte, 8*count), make([]uint64, count)
+	if _, err := file.ReadAt(packed, tensors[at].Offset+8*first); err != nil {
 		return nil, err
 	}
-	_, err = binary.Decode(packed, binary.LittleEndian, versions)
-	return versions, err
+	_, err = binary.Decode(packed, binary.LittleEndian, numbers)
+	return numbers, err
 }
