@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -162,5 +163,35 @@ func TestADroppedTableDoesNotStopARollback(t *testing.T) {
 	}
 	if _, err := (Import{Paths: []string{exportOf(t, 1, dropped, tower)}}).survey([]client.Table{dropped, tower}); err == nil {
 		t.Error("rows of a retired table were passed over in silence")
+	}
+}
+
+// asEarlierRelease takes out of a snapshot's files what that release did not write.
+func asEarlierRelease(t *testing.T, folder string) {
+	paths, _ := filepath.Glob(filepath.Join(folder, "*"+suffix))
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		header, err := safetensors.Read(bytes.NewReader(data), int64(len(data)))
+		if err == nil {
+			delete(header.Metadata, headerChecksumKey)
+			err = os.WriteFile(path, append(header.Encode(), data[header.Tensors[0].Offset:]...), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestASnapshotThatMayBeAnOldSalvageIsNotTakenForTheWholeModel(t *testing.T) {
+	path := exportOf(t, 1, items)
+	asEarlierRelease(t, path)
+	for others, refused := range map[Others]bool{Auto: true, Keep: false, Delete: false} {
+		files, err := Import{Paths: []string{path}, Others: others}.survey([]client.Table{items})
+		if err == nil {
+			err = files.sources[0].verify()
+		}
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "earlier release") {
+			t.Errorf("--others %s: %v", others, err)
+		}
 	}
 }

@@ -61,6 +61,10 @@ func (m Import) checkSalvage(files *contents) error {
 			if s.header.Metadata[salvagedKey] != "" {
 				return fmt.Errorf("%s was salvaged, and may be older than the origin's rows: import the salvage's folder, and choose tables with --table", s.path)
 			}
+			if files.whole && m.Others == Auto && s.header.Metadata[headerChecksumKey] == "" {
+				return fmt.Errorf("%s is from an earlier release, which wrote exports and salvages alike. If it is an export, add --others delete to roll back to it. "+
+					"If it is a salvage, salvage its folders again: --others keep would delete nothing, but would write over newer rows", m.Paths[0])
+			}
 		}
 		return nil
 	}
