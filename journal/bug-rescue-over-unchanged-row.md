@@ -5,9 +5,9 @@ The disk returned, and its delete was merged over that publish. An import of a s
 
 **Cause.** A write of a row's own bytes takes no version, so the row did not look written since the fork.
 
-**Fix.** A row's first write after an override always takes a version. Before an override, a publish that may have left rows alone puts in doubt the rows that a rescue would replace.
+**Fix.** A row's first write after an override always takes a version. Before an override, the group [remembers the rows that it has left alone](bug-every-rescued-row-in-doubt.md).
 
-**Test.** `TestASalvagedRowIsJudgedFromTheFork`, in the two cases about a row's own bytes.
+**Test.** `TestASalvagedRowIsJudgedFromTheFork`, in the cases about a row's own bytes.
 
 **Cost.** After an override each row of a rounded table crosses the links once more when it is next published, even if its bytes are the same. That was not measured.
 

@@ -45,15 +45,16 @@ type summary struct {
 	Grids    []precision.Record `json:",omitempty"`
 	// ForgottenEpoch is writers.forgottenEpoch.
 	ForgottenEpoch uint64 `json:",omitempty"`
-	// Changes is nil in the images of earlier releases.
-	Changes *changes
+	// Changes and LeftAlone are nil in the images of earlier releases.
+	Changes   *changes
+	LeftAlone *leftAloneRecord
 }
 
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
-	frozen.Changes = new(l.changes)
+	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
 	frozen.Lineage = l.refusals.Save()
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
@@ -101,6 +102,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	}
 	l.setVersion(saved.Version)
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
+	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.writers.forgottenEpoch = saved.ForgottenEpoch

@@ -68,7 +68,8 @@ type Ledger struct {
 	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
-	// changes is read off the lane by a rescue.
+	// leftAlone and changes are read off the lane by a rescue.
+	leftAlone leftAlone
 	changes   changes
 	changesMu sync.Mutex
 	// grids is used in group 0 only.
@@ -117,6 +118,7 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.setVersion(0)
 	l.missedEntry.Store(false)
 	l.setChanges(changes{})
+	l.leftAlone.load(leftAloneRecord{})
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
@@ -223,6 +225,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	if version == next {
 		l.issue(next)
 		l.setChanges(l.changes.afterPublish(next, p))
+		l.leftAlone.note(next, p, l.unchanged.Positions)
 		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])

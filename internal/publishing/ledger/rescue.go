@@ -59,9 +59,8 @@ type changes struct {
 	Written, Deleted row.Version
 	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
 	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
-	// MaybeUnchanged is the last publish that may have left a row alone, which is then newer than its version says.
-	// Rewritten is the last override since which none has left alone a row that still has the override's version.
-	MaybeUnchanged, Rewritten row.Version `json:",omitempty"`
+	// Rewritten is the last override since which no publish has left alone a row that still has the override's version.
+	Rewritten row.Version `json:",omitempty"`
 	// Rescues covers the versions that rescues gave. Such a version says when a row came back, and not how new it is.
 	Rescues []versionSpan `json:",omitempty"`
 }
@@ -85,9 +84,6 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 			c.Rescues[1].First = c.Rescues[0].First
 			c.Rescues = c.Rescues[1:]
 		}
-	}
-	if p.skipUnchanged && p.Writes > 0 {
-		c.MaybeUnchanged = version
 	}
 	if p.Deletes > 0 {
 		return c.afterDelete(version)
@@ -142,6 +138,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	judgements, forks := make([]Judgement, len(salvaged)), map[int]row.Version{}
+	alone := l.leftAlone.of(table)
 	for n, r := range salvaged {
 		i, ok := l.copyOf(partition.Of(r.Key, l.shape.Partitions))
 		if !ok || v.incarnation != l.incarnation {
@@ -153,7 +150,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		if _, known := forks[i]; !known {
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 		}
-		judgements[n] = l.currentChanges().judge(rows, table, r, forks[i])
+		judgements[n] = l.currentChanges().judge(rows, table, alone, r, forks[i])
 		held.RUnlock()
 		if held.Damaged() {
 			return nil, false
@@ -162,15 +159,18 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	return judgements, true
 }
 
-func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, fork row.Version) Judgement {
+func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salvaged row.Row, fork row.Version) Judgement {
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
+	if version := alone.last[salvaged.Key]; value != nil && version > changed {
+		changed, exact = version, true
+	}
 	judgement := Judgement{Verdict: Doubtful, Exists: value != nil}
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Verdict = Same
 		judgement.ChangedBack = changed <= deposedUpTo(rows.History, fork) &&
 			(wasWrittenAfter(salvaged.Version, fork) || salvaged.Deleted() && salvaged.Version > fork)
-	case value != nil && exact && changed <= fork && fork < min(salvaged.Version, c.MaybeUnchanged):
+	case value != nil && exact && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict = Lost

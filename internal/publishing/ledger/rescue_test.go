@@ -59,6 +59,19 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		entry, err := changeOfRow(after, id, 1)
 		f.mustApply(WithFlags(entry, SkipUnchanged), err)
 	}
+	leaveAlone := func(table row.Table, rows int) func(fixture) {
+		b := batch.Batch{Table: table, Values: make([]byte, 4*rows)}
+		for i := range uint64(rows) {
+			b.IDs = append(b.IDs, 1000+i)
+		}
+		return func(f fixture) {
+			for range 2 {
+				entry, err := PublishEntry(after, Stamp{}, b, shape, 0)
+				f.mustApply(WithFlags(entry, SkipUnchanged), err)
+			}
+		}
+	}
+	otherTable := row.NewTable("other", row.FP32, 1)
 	type steps = []func(fixture)
 	for name, c := range map[string]struct {
 		shared, since steps
@@ -82,7 +95,10 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		"written since, and then an override":            {since: steps{write(after, id, 1), override, reload}, want: Doubtful},
 		"deleted since, and the tombstone is gone":       {since: steps{write(after, id, 0), dropTombstones}, want: Doubtful},
 		"given its own bytes after an override":          {shared: steps{write(noon, id, 1)}, since: steps{override, reload, writeSameBytes}, want: Superseded},
-		"perhaps given its own bytes since":              {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Doubtful},
+		"perhaps given its own bytes since":              {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, leaveAlone(table, maxLeftAlone), reload}, want: Doubtful},
+		"given its own bytes since":                      {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Superseded},
+		"other rows were given their own bytes":          {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(table, 10), reload}, want: Lost},
+		"many of another table were":                     {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(otherTable, maxLeftAlone+1), reload}, want: Lost},
 		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
 		"written after another salvage":                  {since: steps{rescue, write(after, id, 1)}, want: Superseded},
 	} {
