@@ -1,14 +1,20 @@
-# A folder that is newer only by its last write can lose that write
+# A folder that was newer only by its last write lost that write
 
-**Open.** The whole origin is restored from a backup that lacks only the last write to the log, and runs. One node is then put back on its newer folder, and the other two have restarted since they last heard from it.
-The folder has an acknowledged publish, but has not recorded that it was committed. Raft overwrites it.
+**How it showed.** The whole origin was restored from a backup that lacked only the last write to the log, and ran. One node was then put back on its newer folder.
+That had an acknowledged publish, but had not recorded that it was committed. Raft overwrote it.
 
-**Cause.** That folder and the other two logs are exactly what a leader leaves when it dies with an entry that nobody else got. Only the other nodes' memory that this id has been on another folder tells the two apart, and a restart loses it.
-If the folder has one more write, it knows of the commit, and [stays out](bug-17-newer-folders-overwritten.md).
+**Found by.** The author of the fixes for rescues.
 
-**What was tried.** The nodes now remember, for as long as they run, the latest term that each member has stored. That mends the case in which either has stayed up.
-Setting aside every member whose tail is overwritten would mend all, at the price of a snapshot after most crashes of a leader. Recording in the log that a term followed a restart of every member would narrow that, and is not built.
+**Cause.** That folder and the other two logs were exactly what a leader leaves when it dies with an entry that nobody else got.
 
-**Test.** `TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted`, which is expected to fail.
+**Fix.** The log now shows the difference. Both holders of the entry must have restarted with no leader left, and one must have voted in the next term. A term that is won with such a vote has an even id.
+That voter has surveyed all the others, and elects no log short of theirs. So a member with entries that such a term went on without was on another folder then. It sets its rows aside, and they are merged.
+The argument is in [`restart.go`](../internal/publishing/group/restart.go).
 
-**Found by** the author of the fixes for rescues.
+**Tests.** `TestAFolderThatIsNewerByOnePublishKeepsIt`, `TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted`,
+`TestAFolderThatIsNewerByOnePublishKeepsItUnderALeaderThatStayedUp`, `TestNoFaultThatKeepsEveryDiskSetsAMemberAside`.
+
+**Cost.** A new leader holds publishes until its first entry is committed: one round trip and an fsync. Votes and a checkpoint's list of terms carry a mark, which an earlier release ignores.
+
+**What failed.** First the nodes remembered the latest term that each member had stored. A restart lost that.
+Setting aside every member whose tail is overwritten would cost a snapshot after most crashes of a leader, and would merge publishes that nobody had acknowledged, perhaps after their writer was fenced.

@@ -12,6 +12,7 @@ The design is to notice every fork, stop, let the operator say which history sta
 - A member **takes no entry, heartbeat or snapshot from a leader** until that leader, in that term, has said yes to the first and no to the second. No answer is a no.
 - Two members **differ** if neither holds the other's committed entries, if their terms clash, or if a leader of a term at least as late lacks the member's.
   They exchange no Raft message and no roster, and count as absent for each other. A member that has restarted then keeps its data, stays out, and says so.
+- A term that follows a restart of its voters says so. A member whose uncommitted entries such a term lacks [was on another folder](bug-newer-by-one-publish.md), and is set aside.
 - A file of the log is sealed once the next exists. So a log that has lost its newest file is damaged, and not just short.
 
 ## 2. Nothing that may be the last copy is overwritten
@@ -65,5 +66,4 @@ and the origin has not written it since. Where it cannot tell, it keeps its own 
 ## What no design can do
 
 If every copy that knew of a publish is gone or out of reach, nothing shows that it was lost. A region that returns after an override sets its rows aside.
-One narrow case that could be mended [is open](bug-newer-by-one-publish.md).
 Terms from before the upgrade to this release have no id on record, and are compared by number.

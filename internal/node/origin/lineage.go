@@ -102,14 +102,13 @@ func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[ui
 	}
 }
 
-func termEntry() []byte { return ledger.TermEntry(randomTermID()) }
-
-func (o *origin) overrideEntry(group int) []byte {
-	return ledger.OverrideEntry(time.Now(), randomTermID(), o.ledgers[group].Refusals().LostEra())
+func termEntry(afterRestart bool) []byte {
+	return ledger.TermEntry(ledger.TermID(rand.Uint64(), afterRestart))
 }
 
-// randomTermID is never zero.
-func randomTermID() uint64 { return rand.Uint64() | 1 }
+func (o *origin) overrideEntry(group int) []byte {
+	return ledger.OverrideEntry(time.Now(), ledger.TermID(rand.Uint64(), true), o.ledgers[group].Refusals().LostEra())
+}
 
 // AcceptLoss is part of the MembershipService.
 func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRequest) (*freshetv1.AcceptLossResponse, error) {

@@ -196,6 +196,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		OverrideEntry:   o.overrideEntry,
 		TermEntry:       termEntry,
+		IsAfterRestart:  ledger.IsAfterRestart,
 		SetAside:        o.setAside,
 		Wall:            time.Now,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),

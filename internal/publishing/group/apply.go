@@ -40,7 +40,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 // nameTerm reports whether the member leads, and has its term's entry in the log.
 func (m *member) nameTerm(now time.Duration) bool {
 	r := m.leadership
-	if r != nil && !r.named && m.raft.Propose(Seal(m.node.options.TermEntry())) == nil {
+	if r != nil && !r.named && m.raft.Propose(Seal(m.node.options.TermEntry(false))) == nil {
 		r.named = true
 		m.drive(now)
 	}

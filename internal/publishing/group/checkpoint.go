@@ -232,7 +232,7 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	if m.storage.holds(saved.At) {
 		for i, e := range m.storage.entries {
 			if e.Index > saved.At.Index {
-				m.outline.add(position{e.Term, e.Index}, e.Type, int(e.Length), func() []byte { return m.storage.entry(i).Data })
+				m.extendOutline(position{e.Term, e.Index}, e.Type, int(e.Length), func() []byte { return m.storage.entry(i).Data })
 			}
 		}
 		return nil

@@ -17,6 +17,7 @@ func (m *member) receive(now time.Duration, from string, envelope Message) {
 	if !m.mayHear(now, from, envelope) || !m.screen(now, from, message) {
 		return
 	}
+	m.noteVote(message)
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left
 	m.heed(now, message)
 	m.drive(now)
@@ -63,6 +64,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 // drive carries out all that Raft wants done.
 func (m *member) drive(now time.Duration) {
 	for m.raft != nil && m.node.err == nil && m.raft.HasReady() {
+		m.nameTermAfterRestart()
 		ready := m.raft.Ready()
 		var write *wal.Write
 		if state := ready.HardState; state != nil {
@@ -136,6 +138,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 		case kind == raftpb.MsgHeartbeat:
 			m.nameCommitted(message)
 		}
+		m.markRestart(message)
 		if to, ok := m.nodeOf(message.GetTo()); ok {
 			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
 		}

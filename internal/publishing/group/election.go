@@ -128,7 +128,7 @@ func (m *member) observe(now time.Duration) {
 		m.postpone(now)
 	}
 	if leading && m.leadership == nil {
-		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
+		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, named: m.namedTerm == m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.log.Info("leading", "term", m.hard.Term)
 		m.tellWithheld()
 	}

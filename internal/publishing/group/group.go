@@ -32,8 +32,6 @@ type group struct {
 	// answers holds each node's latest answer to a question of this run.
 	answers map[string]heard
 	askAt   time.Duration
-	// storedTerms has the highest StoredTerm that each seat's member has answered with.
-	storedTerms [seats]storedTerm
 	// busyAt is when each node last said that it is busy.
 	busyAt map[string]time.Duration
 	// changedAt is the last time that the member had a leader, or that something happened which may lead to one.

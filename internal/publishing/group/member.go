@@ -63,6 +63,7 @@ type member struct {
 	ledAt time.Duration
 
 	proof
+	restarting
 	election
 	confirmations
 	leadership *leadership // nil unless it leads
@@ -121,7 +122,7 @@ func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
 		w.Group, w.State = m.number, m.hard
 		for _, e := range w.Entries {
 			m.last = position{e.GetTerm(), e.GetIndex()}
-			m.outline.add(m.last, e.GetType(), len(e.Data), e.GetData)
+			m.extendOutline(m.last, e.GetType(), len(e.Data), e.GetData)
 			m.notePending(e)
 		}
 	}

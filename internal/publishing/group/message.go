@@ -55,8 +55,6 @@ type answer struct {
 	Term uint64
 	// Last includes entries that are not yet durable.
 	Last position
-	// StoredTerm is the term of the last entry that is durable.
-	StoredTerm uint64 `json:",omitempty"`
 	// Log describes the member's log, and Verdict is on the asker's. An earlier release gives neither.
 	Log     *excerpt `json:",omitempty"`
 	Verdict *verdict `json:",omitempty"`

@@ -130,6 +130,9 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 	if n.checkpointsOverdue() {
 		return fmt.Errorf("%w: checkpoints have fallen behind the log", ErrBusy)
 	}
+	if !m.hasCommittedInTerm() { // see restart.go
+		return fmt.Errorf("%w: its leader has only just been elected", ErrBusy)
+	}
 	return m.propose(now, entry, done)
 }
 

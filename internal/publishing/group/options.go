@@ -14,6 +14,7 @@
 //   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
 //   - aside.go: a member that was left out keeps its rows.
+//   - restart.go: so does one whose last entries a restore may have lost.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
@@ -77,7 +78,9 @@ type Options struct {
 	OverrideEntry func(group int) []byte
 	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
 	// No two may be alike, in any history of the group.
-	TermEntry func() []byte
+	TermEntry func(afterRestart bool) []byte
+	// IsAfterRestart reports whether an entry is an OverrideEntry, or a TermEntry that was made with afterRestart.
+	IsAfterRestart func(entry []byte) bool
 	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
 	SetAside func(now time.Duration, aside Aside) error
 	// Wall reads the wall clock. No promise rests on it.

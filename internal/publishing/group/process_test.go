@@ -75,9 +75,10 @@ func (m *machine) start() {
 		OverrideEntry: func(int) []byte {
 			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)
 		},
-		TermEntry: func() []byte { return ledger.TermEntry(termIDs.Uint64()) },
-		SetAside:  p.setAside,
-		Wall:      m.wall,
+		TermEntry:      func(afterRestart bool) []byte { return ledger.TermEntry(ledger.TermID(termIDs.Uint64(), afterRestart)) },
+		IsAfterRestart: ledger.IsAfterRestart,
+		SetAside:       p.setAside,
+		Wall:           m.wall,
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)

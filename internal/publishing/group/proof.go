@@ -36,18 +36,8 @@ type verdict struct {
 	Holds, Clash bool
 	// HoldsAll says that it also has the entries that the asker does not know to be committed.
 	HoldsAll bool
-	// RolledBack says that the asker's id has stored an entry of a later term than it now knows of.
-	RolledBack bool `json:",omitempty"`
-}
-
-type storedTerm struct{ id, term uint64 }
-
-func (g *group) noteStoredTerm(from string, a *answer) {
-	if number := g.known.seatOf(from); number >= 0 && g.known.Seats[number].ID == a.ID {
-		if last := &g.storedTerms[number]; last.id != a.ID || last.term < a.StoredTerm {
-			*last = storedTerm{a.ID, a.StoredTerm}
-		}
-	}
+	// MayHaveLost says that some of those which it lacks may have been acknowledged; see restart.go.
+	MayHaveLost bool `json:",omitempty"`
 }
 
 // proof is which leader a member may follow.
@@ -55,9 +45,6 @@ type proof struct {
 	provedBy leaderInTerm
 	// hasOwnTail says that the member then had entries which that leader lacked.
 	hasOwnTail bool
-	// rolledBack says that its id has been seen with a later log. Its own tail may then have been
-	// acknowledged, and lost by a restore in which another of its folders took part.
-	rolledBack bool
 	// held are messages of a leader whose verdict has not come, so that it need not send them again.
 	held    []heldMessage
 	proveAt time.Duration
@@ -92,7 +79,7 @@ func (m *member) verdictOn(q *question) *verdict {
 	v := &verdict{Of: q.Subject}
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
-	v.RolledBack = slices.ContainsFunc(m.storedTerms[:], func(s storedTerm) bool { return s.id == q.Subject.ID && s.term > q.Subject.Term })
+	v.MayHaveLost = m.outline.mayHaveLost(q.Log)
 	return v
 }
 
@@ -107,7 +94,7 @@ func (m *member) weigh(h *heard, earlier heard) {
 	h.differs = clash || !holdsTheirs && m.leadership != nil && m.hard.Term >= h.Term
 	holdsOurs := true
 	if v := h.Verdict; v != nil && v.Of.ID == m.id {
-		holdsOurs, m.rolledBack = v.Holds, m.rolledBack || v.RolledBack && v.Of.Last == m.last
+		holdsOurs = v.Holds
 		h.differs = h.differs || v.Clash || !v.Holds && (!holdsTheirs || h.Leading && h.Term >= v.Of.Term)
 	}
 	// What a leader's log has shown stays true when it has stepped down.
@@ -132,13 +119,13 @@ func (m *member) takeProof(now time.Duration, from string, h heard) {
 		return // its answer does not say whether it leads
 	}
 	m.hasOwnTail = !earlierRelease && !h.Verdict.HoldsAll
-	if m.hasOwnTail && m.rolledBack {
+	if m.hasOwnTail && h.Verdict.MayHaveLost {
 		if !m.saving { // or else at a later answer
-			m.setAside("its disk went back in time, and has entries that the leader lacks", false)
+			m.setAside("it has entries that the group went on without, perhaps from a backup", false)
 		}
 		return
 	}
-	m.provedBy, m.rolledBack = leaderInTerm{from, h.Term}, false
+	m.provedBy = leaderInTerm{from, h.Term}
 	held := m.held
 	m.held = nil
 	for _, waiting := range held {

@@ -108,7 +108,6 @@ func (g *group) standing(now time.Duration) *answer {
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
-		a.StoredTerm = m.storage.last().Term
 		a.Eligible, a.Differing = m.eligible(), len(g.differing(now))
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
@@ -133,7 +132,6 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 		g.member.weigh(&h, g.answers[from])
 	}
 	g.answers[from] = h
-	g.noteStoredTerm(from, a)
 	if g.believes(now, h) {
 		g.learn(a.Roster)
 	}
@@ -205,6 +203,8 @@ func (g *group) reconsider(now time.Duration) {
 type survey struct {
 	term  uint64
 	floor position
+	// led says that one of the voters leads.
+	led bool
 	// Of the other voters' nodes: those not heard from, those that have never had
 	// a member, and those whose member is of another history.
 	missing, blank, differing []string
@@ -239,7 +239,7 @@ func (g *group) survey(own *answer) (s survey) {
 		case a.differs:
 			s.differing = append(s.differing, node)
 		case slices.Contains(voters[node], a.ID):
-			s.term = max(s.term, a.Term)
+			s.term, s.led = max(s.term, a.Term), s.led || a.Leading
 			if a.Last.compare(s.floor) > 0 {
 				s.floor = a.Last
 			}
@@ -267,6 +267,9 @@ func (m *member) seekAdmission() (waiting string) {
 			"start that node, or if it is gone for good see `freshet override`", list(s.missing))
 	case len(s.blank) > 0 && !m.admitted && max(s.floor.Index, m.last.Index) <= founding.Index:
 		return fmt.Sprintf("%s has yet to found the group", list(s.blank))
+	}
+	if !m.admitted && !s.led {
+		m.surveyed = slices.MaxFunc([]position{s.floor, m.last}, position.compare)
 	}
 	m.admit(s.term, s.floor)
 	return ""

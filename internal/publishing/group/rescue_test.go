@@ -27,7 +27,6 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // rescues is the record of a world with one group, whose histories may fork.
@@ -165,6 +164,7 @@ const asidePrefix = "aside-"
 
 // setAside is group.Options.SetAside. It writes one file: the image of each partition, after its length.
 func (p *process) setAside(now time.Duration, aside group.Aside) error {
+	p.counts["members set aside"]++
 	if p.rescues == nil || aside.Outvoted {
 		return nil
 	}
@@ -446,11 +446,8 @@ func (r *rescues) awaitWhole() {
 
 func TestAFolderThatIsNewerByOnePublishKeepsIt(t *testing.T) { newerByOnePublish(t, false) }
 
-// The other two have forgotten that the follower's id was ever on another folder, so its last entry looks like a deposed leader's.
+// Only the log can now tell the follower's last entry from a deposed leader's.
 func TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted(t *testing.T) {
-	if knownbug.StillFails(t, "was acknowledged and on a disk, and is gone") {
-		return
-	}
 	newerByOnePublish(t, true)
 }
 

@@ -16,6 +16,8 @@ type termRun struct {
 	// ID is a hash of the entry at NamedAt, which is the run's first for the machine. That is Options.TermEntry
 	// or Options.OverrideEntry, so no other run has it, whatever its number. Both are zero until there is one.
 	ID, NamedAt uint64 `json:",omitempty"`
+	// AfterRestart is what Options.IsAfterRestart says of that entry.
+	AfterRestart bool `json:",omitempty"`
 }
 
 // outline describes a log by its terms, including the entries that have been trimmed.
@@ -42,7 +44,7 @@ func (o *outline) truncate(last uint64) {
 		o.Runs = o.Runs[:len(o.Runs)-1]
 	}
 	if count := len(o.Runs); count > 0 && o.Runs[count-1].NamedAt > last {
-		o.Runs[count-1].ID, o.Runs[count-1].NamedAt = 0, 0
+		o.Runs[count-1] = termRun{Number: o.Runs[count-1].Number, First: o.Runs[count-1].First}
 	}
 	o.Last = last
 }

@@ -14,6 +14,20 @@ const kindTerm = 15
 // TermEntry returns the entry with which a leader names its term. The id must be random.
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
 
+// TermID makes a random number into an id, which is never zero. It is even for a term that is after
+// a restart, in the sense of group.Options.TermEntry. An earlier release made only odd ones.
+func TermID(random uint64, afterRestart bool) uint64 {
+	if afterRestart {
+		return random&^1 | 2
+	}
+	return random | 1
+}
+
+// IsAfterRestart is group.Options.IsAfterRestart.
+func IsAfterRestart(entry []byte) bool {
+	return entry[0] == kindOverride || entry[0] == kindTerm && len(entry) > 1 && entry[1]&1 == 0
+}
+
 func (l *Ledger) nameTerm(body []byte) error {
 	if len(body) != 8 {
 		return errMalformed

@@ -1,0 +1,107 @@
+package group
+
+// A member's log may end in entries that it does not know to be committed, and that the next leader lacks. Raft overwrites
+// them, since an election proves that they were not acknowledged. But that proof rests on the voters' disks, and after a
+// restore from a backup the entries may have been acknowledged all the same, and be on no other folder.
+//
+// Both holders of such an entry must have restarted, with no leader left to vouch for them, and one of them must have
+// voted in the next term. So a term that was won with such a vote says so in its name: it is *after a restart*.
+// Its voter had surveyed every other voter, and helps to elect no log short of theirs. If a member all the
+// same has entries that this term went on without, it was on another folder at the survey. It sets its rows aside.
+//
+// Two rules keep that exact, so that no fault but a change of folders sets a member aside or loses its entry:
+//
+//   - no log has the first entry of such a term without the one that names it;
+//   - a leader takes no publish until it has committed an entry of its term. So whoever stores a publish knows of
+//     that commit, and only the term of a member's last committed entry can have more that were acknowledged.
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// afterRestartMark is the context of a vote that rests on a survey.
+var afterRestartMark = []byte("after a restart")
+
+// restarting is what a member knows of terms that are after a restart.
+type restarting struct {
+	// surveyed is the best log in the survey that admitted the member, unless that found a leader.
+	surveyed position
+	// restartTerm is the last term that is after a restart if it is won, and namedTerm the last such term that the member has won.
+	restartTerm, namedTerm uint64
+}
+
+// noteVote follows each Raft message that the member takes or sends.
+func (m *member) noteVote(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgVote:
+		// A later log than any in the survey has been through an election since.
+		if (position{message.GetLogTerm(), message.GetIndex()}).compare(m.surveyed) <= 0 {
+			m.restartTerm = max(m.restartTerm, message.GetTerm())
+		}
+	case raftpb.MsgVoteResp:
+		if bytes.Equal(message.Context, afterRestartMark) {
+			m.restartTerm = max(m.restartTerm, message.GetTerm())
+		}
+	}
+}
+
+// markRestart prepares a message that is about to be sent.
+func (m *member) markRestart(message *raftpb.Message) {
+	m.noteVote(message)
+	switch last := len(message.Entries) - 1; {
+	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetTerm() == m.restartTerm:
+		message.Context = afterRestartMark
+	case message.GetType() == raftpb.MsgApp && last >= 0 && m.outline.beginsAfterRestart(message.Entries[last].GetIndex()):
+		message.Entries = message.Entries[:last] // Raft sends it again, with the next
+	}
+}
+
+// nameTermAfterRestart must come before each Ready, so that the term's first two entries are logged in one write.
+func (m *member) nameTermAfterRestart() {
+	if m.restartTerm <= m.namedTerm || m.restartTerm < m.hard.Term {
+		return
+	}
+	status := m.raft.BasicStatus()
+	if status.RaftState == raft.StateLeader && status.GetTerm() == m.restartTerm && m.leadership == nil &&
+		m.raft.Propose(Seal(m.node.options.TermEntry(true))) == nil {
+		m.namedTerm = m.restartTerm
+	}
+}
+
+// extendOutline adds an entry to the outline. It calls data only if it needs that.
+func (m *member) extendOutline(at position, kind raftpb.EntryType, length int, data func() []byte) {
+	m.outline.add(at, kind, length, data)
+	if run := &m.outline.Runs[len(m.outline.Runs)-1]; run.NamedAt == at.Index {
+		_, entry := cutSeal(data())
+		run.AfterRestart = m.node.options.IsAfterRestart(entry)
+	}
+}
+
+func (o outline) beginsAfterRestart(index uint64) bool {
+	for _, run := range slices.Backward(o.Runs) {
+		if run.First <= index {
+			return run.First == index && run.AfterRestart
+		}
+	}
+	return false
+}
+
+// mayHaveLost reports whether another log, whose committed entries this one holds, may have more that were acknowledged.
+func (o outline) mayHaveLost(other *excerpt) bool {
+	for i, theirs := range slices.Backward(other.Runs) {
+		if theirs.First <= other.Committed {
+			at := slices.IndexFunc(o.Runs, func(ours termRun) bool { return ours.Number == theirs.Number })
+			return at >= 0 && at+1 < len(o.Runs) && o.Runs[at+1].AfterRestart && o.end(at) < other.end(i)
+		}
+	}
+	return false
+}
+
+// hasCommittedInTerm reports whether the last term in the log has a committed entry.
+func (m *member) hasCommittedInTerm() bool {
+	return m.outline.Runs[len(m.outline.Runs)-1].First <= m.hard.Commit
+}
