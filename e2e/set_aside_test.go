@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // setAsideFolders lists the folders in which relays or hosts keep the rows that an override has replaced.
@@ -162,4 +163,56 @@ func TestARestoredOriginWaitsForRelaysThatAreSlowToConnect(t *testing.T) {
 	defer time.AfterFunc(4*time.Second, func() { c.SetCut("europe", c.Origins, false) }).Stop()
 	c.expectNoAcknowledgement(trainer.publisher)
 	c.awaitStatus(`holds publishes that the origin has lost`)
+}
+
+// restoreOutOfReach restores the origin, and keeps every region away from it for some tries at a publish. Two take longer than it waits by the clock.
+func restoreOutOfReach(t *testing.T, tries int, regions ...string) {
+	plan := smallest()
+	plan.Regions, plan.Copies, plan.Cuttable = regions, 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	for _, region := range regions {
+		c.SetCut(region, c.Origins, true)
+	}
+	c.restartOn(backups, c.Origins...)
+	for range tries {
+		c.expectNoAcknowledgement(trainer.publisher)
+	}
+	c.SetCut(regions[0], c.Origins, false)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+	c.expectNoAcknowledgement(trainer.publisher)
+}
+
+func TestARestoredOriginWaitsForTheWordOfARegion(t *testing.T) {
+	restoreOutOfReach(t, 3, "asia", "europe")
+}
+
+func TestARestoredOriginWaitsForTheWordOfItsOnlyRegion(t *testing.T) {
+	if knownbug.StillFails(t, "a row was acknowledged") {
+		return
+	}
+	restoreOutOfReach(t, 20, "europe")
+}
+
+func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
+	plan := smallest()
+	plan.Regions, plan.Copies, plan.Cuttable = []string{"asia", "europe"}, 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.SetCut("asia", c.Origins, true)
+	c.stopAll(c.Origins...)
+	c.startAll(c.Origins...)
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+
+	// Nodes that restart one at a time need no region at all.
+	c.SetCut("europe", c.Origins, true)
+	for _, node := range c.Origins {
+		c.stopAll(node)
+		c.startAll(node)
+		c.awaitReadyz(node)
+	}
+	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 }

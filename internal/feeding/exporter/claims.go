@@ -98,10 +98,11 @@ func (n *Node) Testimonies(group int) (all []Testimony) {
 	return all
 }
 
-// Testifiers counts the connected relays that have made their claims.
-func (n *Node) Testifiers() (count int) {
-	n.eachTestifier(func(string, *testifier) { count++ })
-	return count
+// Testifiers names the connected relays that have made their claims.
+func (n *Node) Testifiers() map[string]bool {
+	names := map[string]bool{}
+	n.eachTestifier(func(name string, _ *testifier) { names[name] = true })
+	return names
 }
 
 // AskToSetAside tells a relay that a group lacks rows which it holds. The message may be lost.

@@ -15,6 +15,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -45,7 +46,40 @@ func (o *origin) checkNotBehind(number int) error {
 	if err := o.ledgers[number].Refusals().Halted(now); err != nil {
 		return status.Errorf(codes.Unavailable, "group %d: %v", number, err)
 	}
+	if !o.checked[number].Load() {
+		return status.Errorf(codes.Unavailable, "group %d: all its members have restarted, and only a region can show that they are not on a backup: "+
+			"start and connect all the relays of any one region", number)
+	}
 	return nil
+}
+
+// checkAgainstRegions lets each group go on once all the relays of some region have made their claims, and those do not halt it.
+// Any region will do, so neither one relay nor one region that is cut off stops publishes. For that reason an only region is not waited for.
+func (o *origin) checkAgainstRegions(ctx context.Context) {
+	var heardAt time.Duration
+	for now := range clock.Ticks(ctx, group.TickEvery) {
+		regions, testifiers := o.watcher.Current().Regions, o.replica.Testifiers()
+		if !slices.ContainsFunc(regions, func(region config.Region) bool {
+			return !slices.ContainsFunc(region.Relays.Names(), func(relay string) bool { return !testifiers[relay] })
+		}) {
+			heardAt = 0
+		} else if heardAt == 0 {
+			heardAt = clock.Now()
+		}
+		all := true
+		o.groups.do(func(node *group.Node, _ time.Duration) {
+			for number, l := range o.ledgers {
+				if len(regions) < 2 || heardAt != 0 && l.Refusals().ReviewedAfter(heardAt) && l.Refusals().Halted(now) == nil {
+					node.SetChecked(number)
+				}
+				o.checked[number].Store(len(regions) < 2 || node.Checked(number))
+				all = all && node.Checked(number)
+			}
+		})
+		if all {
+			return
+		}
+	}
 }
 
 // hearRelays ends the wait that follows a start as soon as every relay has made its claims, and the groups have looked at them.
@@ -58,7 +92,7 @@ func (o *origin) hearRelays(ctx context.Context) {
 		if now >= time.Duration(o.hearingUntil.Load()) {
 			return
 		}
-		if o.replica.Testifiers() >= relays {
+		if len(o.replica.Testifiers()) >= relays {
 			o.hearingUntil.Store(min(o.hearingUntil.Load(), int64(now+2*group.TickEvery)))
 			return
 		}

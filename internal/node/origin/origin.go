@@ -91,6 +91,8 @@ type origin struct {
 	checkup  *checkup
 	// hearingUntil is when a node that has started on a folder with data may take publishes; see hearRelays.
 	hearingUntil atomic.Int64
+	// checked has group.Node.Checked for each group; see checkAgainstRegions.
+	checked []atomic.Bool
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 }
@@ -169,6 +171,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
 	o.terms.Store(new(map[uint32]uint64))
+	o.checked = make([]atomic.Bool, o.shape.Groups)
 	return o
 }
 
@@ -232,6 +235,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.hearRelays(life); return nil })
+	tasks.Go(func() error { o.checkAgainstRegions(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.mergeAsides(life); return nil })

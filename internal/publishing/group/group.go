@@ -24,6 +24,8 @@ type group struct {
 	member *member
 	// lost says that the node once had a member, so the group must not be founded again.
 	lost bool
+	// checked is what Node.Checked reports.
+	checked bool
 	// claim is the id under which the node asks for its seat, or zero.
 	claim uint64
 	// known is the newest roster that the node knows to be committed.

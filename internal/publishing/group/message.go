@@ -69,6 +69,8 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
+	// Unchecked is the opposite of Node.Checked, so that an earlier release counts as checked.
+	Unchecked bool `json:",omitempty"`
 	// Unfit says that the node should not lead this group if another can.
 	Unfit bool `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.

@@ -15,6 +15,7 @@
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
 //   - aside.go: a member that was left out keeps its rows.
 //   - restart.go: so does one whose last entries a restore may have lost.
+//   - checked.go: a group that has stood still may have been restored, until something outside it says otherwise.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
 //   - compare.go: a member whose rows differ from the other two's gives them up.

@@ -48,6 +48,8 @@ type witnessing struct {
 	// nothing if they were heard after confirmed: this member may be deposed, or still applying its log.
 	uncovered []exporter.Testimony
 	confirmed time.Duration
+	// reviewed is a moment before the last review took its claims.
+	reviewed time.Duration
 	// waitUntil is when publishes stop waiting for a second witness.
 	waitUntil time.Duration
 }
@@ -80,6 +82,7 @@ func isRelay(name string) func(Witness) bool { return func(w Witness) bool { ret
 func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doubts []replica.Doubt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.reviewed = max(l.reviewed, now)
 	l.uncovered = slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return !l.lacks(t) })
 	for _, t := range l.uncovered {
 		known := l.witnesses()
@@ -93,6 +96,13 @@ func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doub
 		doubts = append(doubts, replica.Doubt{Region: w.Region, Claim: w.Claim})
 	}
 	return doubts
+}
+
+// ReviewedAfter reports whether the claims that had arrived by some moment have been judged.
+func (l *Refusals) ReviewedAfter(moment time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reviewed > moment
 }
 
 // Unrecorded returns the witnesses that a leader should put in the log.
