@@ -175,8 +175,9 @@ func (r *run) restoreBehindBacklog(meanwhile func()) (backup Rescue) {
 	return backup
 }
 
-// keepRegionsRows follows docs/recovery.md, "The origin is behind". The procedure is given a region's relays.
-func keepRegionsRows(procedure func(r *run, relays []*node)) func(*run) {
+// keepRegionsRows follows docs/recovery.md, "The origin is behind". The procedure is given a region, and returns
+// what it must bring back: the rows of all the regions that it salvages, since any of them may know that a row was deleted.
+func keepRegionsRows(procedure func(r *run, site int) Rescue) func(*run) {
 	return func(r *run) {
 		site, old := r.anyRegion(r.random), r.openStraggler()
 		backup := r.restoreBehindBacklog(func() {
@@ -186,32 +187,35 @@ func keepRegionsRows(procedure func(r *run, relays []*node)) func(*run) {
 			time.Sleep(3 * second)
 			time.AfterFunc(15*second, r.cut(pair[:1], pair[1:]))
 		})
-		served := r.servedRows(r.find(site)...)
-		procedure(r, r.find(site, "relay"))
+		served := procedure(r, site)
 		r.mustHaveKept(backup, served)
 		r.mustBeFenced(old)
 		r.startWriters()
 	}
 }
 
-func salvageOverrideImport(r *run, relays []*node) {
-	rescued := r.salvageStopped(relays)
+func salvageOverrideImport(r *run, site int) Rescue {
+	served := r.servedRows(r.find(site)...)
+	rescued := r.salvageStopped(r.find(site, "relay"))
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
 	r.importSalvage(rescued)
+	return served
 }
 
-func salvageImportOverride(r *run, relays []*node) {
-	r.importSalvage(r.salvageStopped(relays))
+func salvageImportOverride(r *run, site int) Rescue {
+	served := r.servedRows(r.find(site)...)
+	r.importSalvage(r.salvageStopped(r.find(site, "relay")))
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
+	return served
 }
 
-func overrideSalvageImport(r *run, _ []*node) {
+func overrideSalvageImport(r *run, _ int) Rescue {
 	served := r.servedRows(r.find(anySite)...)
 	r.overrideAlone()
 	r.importSetAside()
-	r.mustHaveKept(served)
+	return served
 }
 
 // beginAgain follows docs/recovery.md, "The origin is empty": first with volumes that were only not mounted, and then with none left.
