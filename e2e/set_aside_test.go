@@ -216,3 +216,29 @@ func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
 	}
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 }
+
+func TestADeleteThatOnlyARegionHasOutlivesARestore(t *testing.T) {
+	if knownbug.StillFails(t, "deleted rows are back") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids[:50], ids[50:])
+	c.awaitEqual(trainer)
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	relays := c.Relays["europe"]
+	c.stopAll(relays...)
+	snapshot := t.TempDir()
+	if output, err := c.salvageLossCommand(snapshot, []string{relays[0].Data, relays[1].Data}, "--partial").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.startAll(relays...)
+	c.overrideOnceRegionsAreSafe()
+	c.mustCommand("import", snapshot)
+	if back := len(c.model()) - len(trainer.model()); back > 0 {
+		t.Errorf("%d deleted rows are back", back)
+	}
+}

@@ -3,6 +3,8 @@
 **How it showed.** In the simulation one member was down, one lost its disk, and a bit flipped in the log of the third. The group waited, as it should. After an override, the survivor's snapshot replaced
 the third member's checkpoint, which was intact and was the last copy of acknowledged rows.
 
+**Found by.** A tester of the rescues.
+
 **Cause.** Only a member that could be loaded was set aside. A checkpoint without its log was not even read.
 
 **Fix.** A node loads a checkpoint that its log does not know of, or does not continue, and sets the rows aside before it rejoins. They are merged like those of [a member that comes back](bug-21-returning-disk.md).
