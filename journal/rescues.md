@@ -17,7 +17,7 @@ The design is to notice every fork, stop, let the operator say which history sta
 
 ## 2. Nothing that may be the last copy is overwritten
 
-- **A member that an override has left out** applies its whole log, and saves its rows in a folder `aside-*` beside it, in the format of a relay's. Only then does it rejoin.
+- **A member that an override has left out** applies its log, less what [an election has made void](bug-fenced-tail-comes-back.md), and saves its rows in a folder `aside-*` beside it, in the format of a relay's. Only then does it rejoin.
   Status names that folder, and `salvage` reads it. The node merges it into the group as an import would (see 6), with its deletes, and removes it
   only once every change in it is in the group or was written over since. The same goes for a checkpoint whose log is damaged, but [not for a log whose checkpoint is](bug-log-of-a-damaged-member.md). A member that is outvoted keeps its rows too, and merges none.
   So that "written since" shows, a row's first write after an override always takes a version, even with the bytes that it has.

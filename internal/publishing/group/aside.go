@@ -2,7 +2,8 @@ package group
 
 // A member that gives up its seat may hold the last copy of some publishes: those that an override went on
 // without. So unless it has proof that the group has them, it first has its rows set aside, with all of its log
-// applied. The entries that it does not know to be committed may have been acknowledged too.
+// applied. The entries that it does not know to be committed may have been acknowledged too. But those that an election
+// has proved void are left out: merging them would publish what a writer sent before it was fenced.
 
 import (
 	"fmt"
@@ -36,23 +37,37 @@ func (m *member) leave(now time.Duration) (waiting string) {
 		m.vacate(why)
 		return ""
 	}
-	answered := false
+	answered, last, sameEra := false, m.last.Index, m.roster.Era == m.known.Era
 	for _, s := range m.known.Seats {
 		h := m.answers[s.Node]
 		if !s.Voter || !m.seated(now, s.Node) {
 			continue
 		}
+		if h.Log == nil { // an earlier release cannot judge, but without an override it has all that was acknowledged
+			if answered = true; sameEra {
+				last = m.hard.Commit
+			}
+			continue
+		}
+		if h.Verdict == nil || h.Verdict.Of != m.subject() && !m.heldBy(h.answer) {
+			continue
+		}
+		v, held := h.Verdict, m.heldBy(h.answer)
 		// After an override the voter's disk may be the only other one, so its word is not enough.
-		if m.heldBy(h.answer) && (m.overruled() || m.roster.Era == m.known.Era && h.Verdict.HoldsAll && !h.differs) {
+		if held && (m.overruled() || sameEra && !h.differs && (v.HoldsAll || v.Void != 0)) {
 			m.vacate(why)
 			return ""
 		}
-		answered = answered || h.Log == nil || h.Verdict != nil && h.Verdict.Of == m.subject()
+		if held && !v.Clash && v.Void != 0 {
+			last = min(last, v.Void-1)
+		}
+		// A follower that merely lags shows nothing.
+		answered = answered || !sameEra || h.differs || v.MayHaveLost || h.Leading && h.Term >= m.last.Term
 	}
 	if !answered || m.saving {
 		return "the group has gone on without it, and it keeps its data until a member answers: start the other origin nodes"
 	}
-	m.setAside(why, false)
+	m.setAside(why, false, last)
 	return ""
 }
 
@@ -64,8 +79,8 @@ func (m *member) overruled() bool {
 }
 
 // setAside gives up the member once its rows are safe. Until then its checkpoint and log stay as
-// they are, so after a crash it starts again. Its checkpoint must not be being replaced.
-func (m *member) setAside(why string, outvoted bool) {
+// they are, so after a crash it starts again. Its checkpoint must not be being replaced. Entries after last are left out.
+func (m *member) setAside(why string, outvoted bool, last uint64) {
 	m.log.Warn("setting this node's rows of the group aside", "reason", why)
 	m.stop()
 	m.generation++
@@ -73,7 +88,7 @@ func (m *member) setAside(why string, outvoted bool) {
 	m.node.write(nil, func(time.Duration, []wal.Entry) {
 		aside := Aside{Group: m.number, Outvoted: outvoted}
 		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {
-			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 {
+			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 && e.Index <= last {
 				entry, intact := Unseal(m.storage.entry(i).Data)
 				if !intact {
 					m.node.fail(errDamagedEntry)

@@ -157,7 +157,7 @@ func (m *member) judge(now time.Duration) {
 	case m.majority(v.differing):
 		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
-		m.setAside(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true)
+		m.setAside(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true, m.last.Index)
 	case !v.awaited:
 		if m.disagreeing == nil && v.differing != nil {
 			m.log.Error("the members' rows differ, and there is no majority", "others", v.differing)

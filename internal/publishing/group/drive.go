@@ -37,7 +37,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 			if !m.hasOwnTail {
 				m.vacate(why)
 			} else if !m.saving { // or else at a later heartbeat
-				m.setAside(why, false)
+				m.setAside(why, false, m.last.Index)
 			}
 			return false
 		}

@@ -36,14 +36,15 @@ type verdict struct {
 	Holds, Clash bool
 	// HoldsAll says that it also has the entries that the asker does not know to be committed.
 	HoldsAll bool
-	// MayHaveLost says that some of those which it lacks may have been acknowledged; see restart.go.
-	MayHaveLost bool `json:",omitempty"`
+	// Void and MayHaveLost are what outline.judgeTail found.
+	Void        uint64 `json:",omitempty"`
+	MayHaveLost bool   `json:",omitempty"`
 }
 
 // proof is which leader a member may follow.
 type proof struct {
 	provedBy leaderInTerm
-	// hasOwnTail says that the member then had entries which that leader lacked.
+	// hasOwnTail says that the member then had entries which that leader lacked, and which were not known to be void.
 	hasOwnTail bool
 	// held are messages of a leader whose verdict has not come, so that it need not send them again.
 	held    []heldMessage
@@ -79,7 +80,7 @@ func (m *member) verdictOn(q *question) *verdict {
 	v := &verdict{Of: q.Subject}
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
-	v.MayHaveLost = m.outline.mayHaveLost(q.Log)
+	v.Void, v.MayHaveLost = m.outline.judgeTail(q.Log)
 	return v
 }
 
@@ -118,10 +119,10 @@ func (m *member) takeProof(now time.Duration, from string, h heard) {
 	if earlierRelease && !slices.ContainsFunc(m.held, func(held heldMessage) bool { return held.from == from }) {
 		return // its answer does not say whether it leads
 	}
-	m.hasOwnTail = !earlierRelease && !h.Verdict.HoldsAll
+	m.hasOwnTail = !earlierRelease && !h.Verdict.HoldsAll && h.Verdict.Void == 0
 	if m.hasOwnTail && h.Verdict.MayHaveLost {
 		if !m.saving { // or else at a later answer
-			m.setAside("it has entries that the group went on without, perhaps from a backup", false)
+			m.setAside("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)
 		}
 		return
 	}

@@ -90,15 +90,26 @@ func (o outline) beginsAfterRestart(index uint64) bool {
 	return false
 }
 
-// mayHaveLost reports whether another log, whose committed entries this one holds, may have more that were acknowledged.
-func (o outline) mayHaveLost(other *excerpt) bool {
-	for i, theirs := range slices.Backward(other.Runs) {
-		if theirs.First <= other.Committed {
-			at := slices.IndexFunc(o.Runs, func(ours termRun) bool { return ours.Number == theirs.Number })
-			return at >= 0 && at+1 < len(o.Runs) && o.Runs[at+1].AfterRestart && o.end(at) < other.end(i)
+// judgeTail is for another log whose committed entries this one holds. It returns an index from which an election has proved that none
+// of the other's entries was acknowledged, or zero. mayHaveLost says that this log has gone on without some of them, and with no such proof.
+func (o outline) judgeTail(other *excerpt) (void uint64, mayHaveLost bool) {
+	run := len(other.Runs) - 1
+	for run >= 0 && other.Runs[run].First > other.Committed {
+		run--
+	}
+	at := slices.IndexFunc(o.Runs, func(ours termRun) bool { return run >= 0 && ours.Number == other.Runs[run].Number })
+	if at < 0 {
+		return 0, false
+	}
+	for _, later := range o.Runs[at+1:] {
+		if later.AfterRestart && o.end(at) < other.end(run) {
+			return 0, true
+		}
+		if later.Number > other.Runs[len(other.Runs)-1].Number {
+			return min(o.end(at), other.end(run)) + 1, false
 		}
 	}
-	return false
+	return 0, false
 }
 
 // hasCommittedInTerm reports whether the last term in the log has a committed entry.

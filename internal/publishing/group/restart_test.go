@@ -81,3 +81,42 @@ func TestNoFaultThatKeepsEveryDiskSetsAMemberAside(t *testing.T) {
 		}
 	})
 }
+
+// A leader is cut off with a publish that nobody else gets, and the others elect a new one. Its folder returns after its seat has gone to another id.
+func TestADeposedLeadersLastPublishIsNeverMerged(t *testing.T) {
+	for name, overridden := range map[string]bool{"it was started on an empty folder": false, "an override has left it out": true} {
+		w := newWorld(*from, 3, 1)
+		r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+		w.rescues, w.calm = r, true
+		if err := w.play(func() {
+			for _, m := range w.machines {
+				m.start()
+			}
+			r.awaitWhole()
+			deposed := w.leader(0)
+			w.isolate(deposed, time.Second)
+			r.send(deposed.process)
+			w.run(100 * time.Millisecond)
+			deposed.keepDown()
+			w.run(5 * time.Second)
+			if overridden {
+				r.changeDisks(map[*machine]*disk.Memory{w.machines[1]: disk.NewMemory()})
+				w.run(8 * time.Second)
+				r.overrideAsOperator(0)
+				w.run(5 * time.Second)
+				deposed.bringUp()
+			} else {
+				r.changeDisks(map[*machine]*disk.Memory{deposed: disk.NewMemory()})
+				deposed.bringUp()
+				r.awaitWhole()
+				r.changeDisks(map[*machine]*disk.Memory{deposed: r.shelves[deposed][0]})
+			}
+			r.awaitWhole()
+			if r.merge(); r.writes[0].acknowledged || w.counts["rows brought back"] > 0 {
+				w.violate("the publish has taken effect")
+			}
+		}); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
