@@ -3,8 +3,6 @@
 **How it showed.** The survivor of an override had missed two changes of each of two rows. One was added and then deleted, and the other was changed and then changed back. A region had only the first changes.
 The disk that had both came back, was merged, and its folder was removed. Importing the region's salvage then published the deleted row and the replaced value, and counted neither as in doubt.
 
-**Found by.** A tester of the rescues.
-
 **Cause.** For both rows the origin already agreed with the disk, so the merge wrote nothing. They still looked untouched since the fork, and any change of the lost history beats such a row.
 
 **Fix.** A merge or import also publishes a row that the lost history changed back to what the origin has (`Judgement.ChangedBack`). A later salvage finds that it came from a rescue, and leaves it in doubt.

@@ -3,8 +3,6 @@
 **How it showed.** In a test of the ledger: after an override one history wrote a row, and an hour later the other did. The later write was judged to be superseded, so a merge would have removed the folder that had it.
 Both histories acknowledge if the members that were left out are started on their folders while the survivor is down.
 
-**Found by.** A tester of the rescues.
-
 **Cause.** The two versions were compared as numbers, and all that follow an override are 10^16 higher.
 
 **Fix.** The origin's write supersedes another history's only if it is later by the clock too. Otherwise the row is in doubt, and the folder stays.

@@ -3,8 +3,6 @@
 **How it showed.** In the audit's `override-intact`, a row of a rounded table had been deleted only on the absent disk. After the override the trainer published the bytes that the survivor had, and was acknowledged.
 The disk returned, and its delete was merged over that publish. An import of a salvage could do the same with a value.
 
-**Found by.** The audit.
-
 **Cause.** A write of a row's own bytes takes no version, so the row did not look written since the fork.
 
 **Fix.** A row's first write after an override always takes a version. Before an override, the group [remembers the rows that it has left alone](bug-every-rescued-row-in-doubt.md).
