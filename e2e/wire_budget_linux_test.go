@@ -38,9 +38,6 @@ func TestAnswersToRelaysThatCannotHearThemStayWithinTheBudget(t *testing.T) {
 // Status must not show a lowered budget as in force until all of the link's senders have it.
 // Europe is cut off from the training site, so the new file has reached neither of its relays.
 func TestStatusDoesNotShowALoweredBudgetThatTheSendersLack(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	toAsia, onward := network.Link{From: wireOrigin, To: "asia"}, network.Link{From: "europe", To: "asia"}
 	toAmerica, further := network.Link{From: wireOrigin, To: "america"}, network.Link{From: "america", To: "europe"}
 	const old, lowered = 2e6, 500e3

@@ -181,6 +181,8 @@ type StatusResponse struct {
 	Regions []*RegionStatus      `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Both directions of every link.
 	Links []*LinkStatus `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
+	// All that leaves the origin's site, if that has a budget. Its `to` is empty.
+	Egress *LinkStatus `protobuf:"bytes,9,opt,name=egress,proto3" json:"egress,omitempty"`
 	// What is wrong, the gravest first. Empty when all is well.
 	Warnings []*Warning `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// In the order of the configuration.
@@ -271,6 +273,13 @@ func (x *StatusResponse) GetRegions() []*RegionStatus {
 func (x *StatusResponse) GetLinks() []*LinkStatus {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetEgress() *LinkStatus {
+	if x != nil {
+		return x.Egress
 	}
 	return nil
 }
@@ -839,13 +848,15 @@ type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// The budget in force: the highest that any of the link's senders obeys.
-	// Windows that start after a lower budget shows here are bound by it.
+	// The highest budget that any of the link's senders obeys, or obeyed when it last reported.
+	// It is in force only if `unconfirmed_by` is empty, and then binds the windows that start from now on.
 	BudgetBitsPerSecond float64 `protobuf:"fixed64,3,opt,name=budget_bits_per_second,json=budgetBitsPerSecond,proto3" json:"budget_bits_per_second,omitempty"`
 	// Wire bits over the last 10 seconds, as the senders count them.
 	UsedBitsPerSecond float64 `protobuf:"fixed64,4,opt,name=used_bits_per_second,json=usedBitsPerSecond,proto3" json:"used_bits_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The senders that have not confirmed the budget. One that is cut off may still be sending, under another.
+	UnconfirmedBy []string `protobuf:"bytes,5,rep,name=unconfirmed_by,json=unconfirmedBy,proto3" json:"unconfirmed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -904,6 +915,13 @@ func (x *LinkStatus) GetUsedBitsPerSecond() float64 {
 		return x.UsedBitsPerSecond
 	}
 	return 0
+}
+
+func (x *LinkStatus) GetUnconfirmedBy() []string {
+	if x != nil {
+		return x.UnconfirmedBy
+	}
+	return nil
 }
 
 type Warning struct {
@@ -1224,7 +1242,7 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xd6\x03\n" +
+	"\rStatusRequest\"\x86\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1234,7 +1252,8 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\aorigins\x18\x04 \x03(\v2\x18.freshet.v1.OriginStatusR\aorigins\x12/\n" +
 	"\x06groups\x18\x05 \x03(\v2\x17.freshet.v1.GroupStatusR\x06groups\x122\n" +
 	"\aregions\x18\x06 \x03(\v2\x18.freshet.v1.RegionStatusR\aregions\x12,\n" +
-	"\x05links\x18\a \x03(\v2\x16.freshet.v1.LinkStatusR\x05links\x12/\n" +
+	"\x05links\x18\a \x03(\v2\x16.freshet.v1.LinkStatusR\x05links\x12.\n" +
+	"\x06egress\x18\t \x01(\v2\x16.freshet.v1.LinkStatusR\x06egress\x12/\n" +
 	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\x12/\n" +
 	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\"\xb8\x02\n" +
 	"\vTableStatus\x12\x12\n" +
@@ -1283,13 +1302,14 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\tworst_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bworstAge\"^\n" +
 	"\aCatchUp\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x127\n" +
-	"\tremaining\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tremaining\"\x96\x01\n" +
+	"\tremaining\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tremaining\"\xbd\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x03 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
-	"\x14used_bits_per_second\x18\x04 \x01(\x01R\x11usedBitsPerSecond\"}\n" +
+	"\x14used_bits_per_second\x18\x04 \x01(\x01R\x11usedBitsPerSecond\x12%\n" +
+	"\x0eunconfirmed_by\x18\x05 \x03(\tR\runconfirmedBy\"}\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x120\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.freshet.v1.SeverityR\bseverity\x12\x18\n" +
@@ -1366,28 +1386,29 @@ var file_freshet_v1_operator_proto_depIdxs = []int32{
 	6,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
 	7,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
 	11, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	12, // 6: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	4,  // 7: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
-	17, // 8: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	10, // 9: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	8,  // 10: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	9,  // 11: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 12: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 13: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	17, // 14: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	17, // 15: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 16: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	16, // 17: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	15, // 18: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 19: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	13, // 20: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 21: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	14, // 22: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
+	12, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	4,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
+	17, // 9: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	10, // 10: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	8,  // 11: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	9,  // 12: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 13: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 14: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	17, // 15: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	17, // 16: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 17: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	16, // 18: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	15, // 19: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 20: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	13, // 21: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 22: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	14, // 23: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }

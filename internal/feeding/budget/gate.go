@@ -184,3 +184,12 @@ func (g *Gate) Usage(now time.Duration) []Usage {
 	}
 	return usage
 }
+
+// Egress returns the egress budget that binds the windows that start from now on, or zero if there is none.
+func (g *Gate) Egress(now time.Duration) float64 {
+	g.advance(now)
+	if g.egress == nil {
+		return 0
+	}
+	return g.egress.inForce
+}

@@ -142,6 +142,12 @@ func (x *Exchange) Usage() (usage []Usage) {
 	return usage
 }
 
+// Egress returns the egress budget that binds the windows that start from now on, or zero if there is none.
+func (x *Exchange) Egress() (bitsPerSecond float64) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) { bitsPerSecond = gate.Egress(now) })
+	return bitsPerSecond
+}
+
 // TakeProgress returns what each open connection out of this site has achieved
 // since the last call, by the site at its far end.
 func (x *Exchange) TakeProgress() map[string][]budget.Progress {

@@ -74,6 +74,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	for _, link := range cluster.Links {
 		m.addLink(link)
 	}
+	m.addEgress()
 	for _, region := range cluster.Regions {
 		m.addRegion(region)
 	}
@@ -142,24 +143,6 @@ func (m *merger) parts(from, to string) (parts []*report.Link) {
 		}
 	}
 	return parts
-}
-
-func (m *merger) addLink(configured config.Link) {
-	link := &freshetv1.LinkStatus{From: configured.From, To: configured.To}
-	differs := false
-	for _, part := range m.parts(link.From, link.To) {
-		link.BudgetBitsPerSecond = max(link.BudgetBitsPerSecond, part.BudgetBitsPerSecond)
-		link.UsedBitsPerSecond += float64(part.UsedBitsPerSecond)
-		differs = differs || math.Abs(part.BudgetBitsPerSecond-float64(configured.Budget)) > 1
-	}
-	if link.BudgetBitsPerSecond == 0 { // no sender is reporting
-		link.BudgetBitsPerSecond = float64(configured.Budget)
-	}
-	if differs {
-		m.warn(budgetsDiffer, link.From+" -> "+link.To,
-			"not all of its senders have a budget of %s: give every origin node and relay the same configuration", configured.Budget)
-	}
-	m.status.Links = append(m.status.Links, link)
 }
 
 func (m *merger) addRegion(configured config.Region) {

@@ -97,9 +97,9 @@ func TestPrintARegionThatIsCatchingUp(t *testing.T) {
 REGION  RELAYS UP  HOSTS READY  FRONTIER AGE  ROWS   BACKLOG  CATCH-UP
 eu      2/2        3/4          13m           2,000  1,000    75%, about 1m15s to go
 
-LINK          BUDGET  IN USE
-origin -> eu  10Mbps  60%
-eu -> origin  10Mbps  0%
+LINK          BUDGET                IN USE
+origin -> eu  10Mbps (unconfirmed)  60%
+eu -> origin  10Mbps (unconfirmed)  0%
 
 ORIGIN NODE  ADDRESS  STATE  LEADS GROUPS
 o1           o:1      up     -

@@ -1,8 +1,10 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -25,8 +27,12 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 		return fmt.Sprintf("%s\t%d/%d\t%d/%d\t%s\t%s\t%s\t%s", r.Name, r.RelaysUp, r.Relays, r.HostsReady, r.Hosts,
 			Age(r.FrontierAge), humanize.Comma(int64(r.Rows)), humanize.Comma(int64(r.BacklogRows)), catchUpText(r.CatchUp))
 	})
-	printTable(w, "LINK\tBUDGET\tIN USE", s.Links, func(l *freshetv1.LinkStatus) string {
-		return fmt.Sprintf("%s -> %s\t%s\t%.0f%%", l.From, l.To, config.Rate(l.BudgetBitsPerSecond), 100*l.UsedBitsPerSecond/l.BudgetBitsPerSecond)
+	links := s.Links
+	if s.Egress != nil {
+		links = append(slices.Clip(links), s.Egress)
+	}
+	printTable(w, "LINK\tBUDGET\tIN USE", links, func(l *freshetv1.LinkStatus) string {
+		return fmt.Sprintf("%s -> %s\t%s\t%.0f%%", l.From, cmp.Or(l.To, "(egress)"), budgetText(l), 100*l.UsedBitsPerSecond/l.BudgetBitsPerSecond)
 	})
 	PrintTables(w, s.Tables)
 	printTable(w, "ORIGIN NODE\tADDRESS\tSTATE\tLEADS GROUPS", s.Origins, func(o *freshetv1.OriginStatus) string {
@@ -78,6 +84,13 @@ func printTable[T any](w io.Writer, header string, rows []T, line func(T) string
 	for _, row := range rows {
 		fmt.Fprintln(columns, line(row))
 	}
+}
+
+func budgetText(link *freshetv1.LinkStatus) string {
+	if len(link.UnconfirmedBy) > 0 {
+		return config.Rate(link.BudgetBitsPerSecond).String() + " (unconfirmed)"
+	}
+	return config.Rate(link.BudgetBitsPerSecond).String()
 }
 
 func catchUpText(catchUp *freshetv1.CatchUp) string {

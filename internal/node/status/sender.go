@@ -21,6 +21,7 @@ type linkTrend struct {
 // observeSender describes an origin node or a relay as a sender to other sites.
 func (n Node) observeSender(now time.Duration, state replica.Status, links linkTrends) *report.Sender {
 	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble(), Sicknesses: n.sicknesses()}
+	sender.EgressBitsPerSecond = n.Exchange.Egress()
 	var feeds []replica.FeedStatus
 	for _, held := range state.Copies {
 		// A follower's feeds only mirror the leader's.

@@ -943,6 +943,8 @@ type Sender struct {
 	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Whether any of its feeds has an audit to finish.
 	Auditing bool `protobuf:"varint,4,opt,name=auditing,proto3" json:"auditing,omitempty"`
+	// The egress budget that it obeys, or zero for none.
+	EgressBitsPerSecond float64 `protobuf:"fixed64,5,opt,name=egress_bits_per_second,json=egressBitsPerSecond,proto3" json:"egress_bits_per_second,omitempty"`
 	// The nodes that it knows to be sick, which may include itself.
 	Sicknesses    []*Sickness `protobuf:"bytes,110,rep,name=sicknesses,proto3" json:"sicknesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1005,6 +1007,13 @@ func (x *Sender) GetAuditing() bool {
 		return x.Auditing
 	}
 	return false
+}
+
+func (x *Sender) GetEgressBitsPerSecond() float64 {
+	if x != nil {
+		return x.EgressBitsPerSecond
+	}
+	return 0
 }
 
 func (x *Sender) GetSicknesses() []*Sickness {
@@ -1700,12 +1709,13 @@ const file_report_proto_rawDesc = "" +
 	"divergence\x12\x18\n" +
 	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12\x1b\n" +
-	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xbe\x01\n" +
+	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bauditing\x18\x04 \x01(\bR\bauditing\x12;\n" +
+	"\bauditing\x18\x04 \x01(\bR\bauditing\x123\n" +
+	"\x16egress_bits_per_second\x18\x05 \x01(\x01R\x13egressBitsPerSecond\x12;\n" +
 	"\n" +
 	"sicknesses\x18n \x03(\v2\x1b.freshet.report.v1.SicknessR\n" +
 	"sicknesses\":\n" +

@@ -60,7 +60,7 @@ function inbound(link, links, region) {
   const back = links.find((other) => other.from === link.to && other.to === link.from);
   const used = Math.round(100 * share(link));
   return html("div", { class: "link" },
-    fact(`From ${link.from}`, `${used}% of ${rate(link.budgetBitsPerSecond)}`,
+    fact(`From ${link.from}`, `${used}% of ${rate(link.budgetBitsPerSecond)}${link.unconfirmedBy?.length ? " (unconfirmed)" : ""}`,
       back && region.relaysUp && html("small", {}, ` · ${percent(share(back))} back`)),
     bar([["flow", used], ["idle", 100 - used]]));
 }
