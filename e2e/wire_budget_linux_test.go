@@ -20,9 +20,6 @@ var wireToEurope = network.Link{From: wireOrigin, To: "europe"}
 // One relay of each shard is in a rack that has lost its route from the training site, but can still send there.
 // Those relays go on dialling, and the origin nodes' kernels answer every SYN, again and again.
 func TestAnswersToRelaysThatCannotHearThemStayWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 6, budgets: wireBothWays(400e3, wireToEurope)})
 	r.fill(wireToEurope, 3*time.Minute)
 	r.awaitFull(wireToEurope)
@@ -136,9 +133,6 @@ func TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed(t *testing.T)
 
 // A host in Europe is given an origin node's address for --relay, by mistake. It asks that address again and again, across the link.
 func TestAHostThatIsPointedAcrossALinkStaysWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
 	r.fill(wireToEurope, 90*time.Second)
 	r.awaitFull(wireToEurope)
@@ -160,9 +154,6 @@ func TestAHostThatIsPointedAcrossALinkStaysWithinTheBudget(t *testing.T) {
 
 // An operator takes a snapshot on a machine in Europe. The origin may refuse that, or charge it to the link.
 func TestAnExportFromAnotherSiteStaysWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
 	r.fill(wireToEurope, 2*time.Minute)
 	r.awaitFull(wireToEurope)

@@ -49,6 +49,9 @@ type account struct {
 	atRisk  float64      // bytes that may still reach the wire without another turn
 	pace    float64      // bytes that may be committed now; negative after a turn
 
+	// unanswered is the bytes a second that the kernel may be sending to callers that have no connection.
+	unanswered float64
+
 	readUntil time.Duration // when the bytes read so far are paid for
 }
 
@@ -70,7 +73,9 @@ func (a *account) advance(now time.Duration) {
 		earned := a.rate * (until - a.now).Seconds()
 		a.entry(a.step()).earned += earned
 		a.balance += earned
-		a.pace = min(a.pace+earned*(1+catchUp), a.rate*burst.Seconds())
+		unanswered := min(a.unanswered*(until-a.now).Seconds(), earned*mostUnanswered)
+		a.spend(unanswered)
+		a.pace = min(a.pace+earned*(1+catchUp)-unanswered, a.rate*burst.Seconds())
 		if a.rate > 0 {
 			// Bytes count for one Window, however many they were. A larger debt would shut the link for longer.
 			a.pace = max(a.pace, -a.rate*Window.Seconds())

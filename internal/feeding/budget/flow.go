@@ -24,6 +24,8 @@ type Flow struct {
 	gate  *Gate
 	link  *limit
 	meter meter
+	// accepted says that the far end dialled.
+	accepted bool
 
 	weight  int // at the last Ask
 	waiting bool
@@ -74,6 +76,11 @@ func (f *Flow) Close() {
 	f.turn, f.meter = 0, meter{}
 	f.book(0)
 	f.gate.flows = slices.DeleteFunc(f.gate.flows, func(other *Flow) bool { return other == f })
+	if f.accepted {
+		f.accepted = false
+		f.link.accepted--
+		f.gate.countUnanswered()
+	}
 }
 
 // Read returns how long to wait after reading some bytes from the socket. The

@@ -26,6 +26,8 @@ type Gate struct {
 	links  map[string]*limit // by the site at the far end
 	egress *limit            // nil if there is no such budget
 	flows  []*Flow
+	// callers is how many nodes of each site dial this one.
+	callers map[string]int
 }
 
 // limit is a configured budget and this node's account under it.
@@ -34,6 +36,8 @@ type limit struct {
 	budget  float64 // bits a second, as configured
 	inForce float64 // above budget until a lowered budget binds
 	bytes   int64
+	// accepted counts a link's flows that the far end has dialled.
+	accepted int
 }
 
 // Usage is what a node has sent on one link.
@@ -62,6 +66,7 @@ func (g *Gate) SetBudgets(now time.Duration, links map[string]float64, egress fl
 		link.setBudget(links[site])
 	}
 	g.setEgress(egress)
+	g.countUnanswered()
 	g.applyShare()
 }
 

@@ -131,6 +131,21 @@ func (x *Exchange) SetBudgets(links map[string]float64, egress float64) (lowered
 	return lowered
 }
 
+// SetCallers says how many nodes of each other site keep this one dialled.
+func (x *Exchange) SetCallers(bySite map[string]int) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetCallers(now, bySite) })
+}
+
+// Charge counts against the link to a site, if there is one, a connection that was refused with so many bytes.
+func (x *Exchange) Charge(site string, bytes int) {
+	x.throttle.with(func(now time.Duration, gate *budget.Gate) {
+		if flow, err := gate.Open(site); err == nil {
+			flow.Connect(now, bytes)
+			flow.Close()
+		}
+	})
+}
+
 // SetShare sets or renews this node's part of the budgets.
 func (x *Exchange) SetShare(share Share) {
 	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetShare(now, share) })

@@ -26,6 +26,7 @@ const (
 	// gets through sooner than an old one's next retry.
 	dialTimeout = 2500 * time.Millisecond
 
+	// Package budget bounds the answers to unheard calls by dialTimeout and lastRetry.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
 

@@ -58,7 +58,7 @@ func newSocket(ctx context.Context) *socket {
 func (s *socket) meter(throttle *throttle, site string) (err error) {
 	s.permit, err = throttle.open(site)
 	if err == nil && s.conn != nil {
-		s.permit.connect(0)
+		s.permit.accept()
 		s.watch()
 	}
 	return err

@@ -98,6 +98,10 @@ func (l *permit) connect(opening int) {
 	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now, opening) })
 }
 
+func (l *permit) accept() {
+	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Accept(now) })
+}
+
 func (l *permit) watch(counters func() budget.Counters) {
 	l.throttle.with(func(time.Duration, *budget.Gate) {
 		l.counters = counters

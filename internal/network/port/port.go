@@ -33,6 +33,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -73,6 +74,9 @@ type Port struct {
 	Refuse func(method string) error
 	// Enter, if set, may add to the context of a permitted gRPC call, before its request is read.
 	Enter func(ctx context.Context, method string) context.Context
+	// Sites, if set, places callers. A client of another site is refused, and Charge is told the size of that refusal.
+	Sites  *sites.Map
+	Charge func(site string, bytes int)
 
 	guard           *guard
 	connections     connections
@@ -91,7 +95,7 @@ type Port struct {
 // Listen opens the port. Connections wait in the kernel until Serve is called.
 func Listen(address string, security Security, options ...grpc.ServerOption) (*Port, error) {
 	// Keep-alive probes and multipath options are bytes that no budget has allowed.
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: limitAnswersToSYNs}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
@@ -168,6 +172,9 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
 	tasks.Go(func() error { return p.accept(ctx) })
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
+	if p.Sites != nil {
+		tasks.Go(func() error { p.Sites.Run(ctx); return nil })
+	}
 	tasks.Go(func() error {
 		<-ctx.Done()
 		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close())

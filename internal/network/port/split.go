@@ -14,6 +14,12 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
+// How a TLS handshake begins, and gRPC without TLS.
+const (
+	handshakeRecord = 0x16
+	grpcPreface     = "PRI"
+)
+
 // accept hands each new connection to its branch, until the listener is closed.
 func (p *Port) accept(ctx context.Context) error {
 	var sorting sync.WaitGroup
@@ -60,15 +66,20 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connec
 
 // sort finds a connection's branch, and returns the connection as that branch should see it.
 func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection) (*branch, net.Conn, error) {
-	const handshakeRecord = 0x16
-	switch first, err := peek(conn); {
-	case err != nil:
+	first, err := peek(conn)
+	if err != nil {
 		return nil, nil, err
-	case first[0] == FeedByte:
+	}
+	if first[0] == FeedByte {
 		return p.feeds, conn, nil
+	}
+	if err := p.refuseElsewhere(conn, first); err != nil {
+		return nil, nil, err
+	}
+	switch {
 	case first[0] == handshakeRecord && p.guard.Credentials != nil:
 		return p.secure(ctx, accepted)
-	case string(first[:]) == "PRI":
+	case string(first[:]) == grpcPreface:
 		return p.rpc, impatient{accepted, stallPatience}, nil
 	}
 	return p.web, accepted, nil

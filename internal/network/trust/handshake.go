@@ -62,8 +62,24 @@ const distrust = "not trusted: "
 // Distrusted reports whether an error is of that kind. gRPC passes on only its text.
 func Distrusted(err error) bool { return err != nil && strings.Contains(err.Error(), distrust) }
 
+// OtherSite is why a node turns away a client whose address is in another site.
+const OtherSite = distrust + "that node takes no calls from another site, since no budget would count them: run this in its site"
+
+// OtherSiteAlert returns the TLS record that says so before any handshake: the fatal alert access_denied.
+func OtherSiteAlert() []byte { return []byte{0x15, 3, 3, 0, 2, 2, 49} }
+
+// Misdirected reports whether a call reached a node of another role or another site than it should have.
+func Misdirected(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), OtherSite) || strings.Contains(err.Error(), otherRole))
+}
+
+const otherRole = "give the address of that kind of node"
+
 // explain adds what to do about a handshake that failed.
 func explain(err error) error {
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Err.Error() == "tls: access denied" {
+		return errors.New(OtherSite)
+	}
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return errors.New(distrust + "the other end does not use TLS: give --tls to both ends, or to neither")
 	}
@@ -72,7 +88,7 @@ func explain(err error) error {
 	}
 	if wrong, ok := errors.AsType[x509.HostnameError](err); ok {
 		if found, err := identityOf(wrong.Certificate); err == nil {
-			return fmt.Errorf(distrust+"the certificate there is for %s, where %s was expected: give the address of that kind of node", found, wrong.Host)
+			return fmt.Errorf(distrust+"the certificate there is for %s, where %s was expected: "+otherRole, found, wrong.Host)
 		}
 	}
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {

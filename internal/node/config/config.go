@@ -4,6 +4,7 @@ package config
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/sites"
 )
 
 // Config is a checked configuration with its defaults filled in.
@@ -83,12 +85,16 @@ type Origin struct {
 	// then share one copy's delays. Set it when the training site's uplink is narrower than its links together. See journal/routes.md.
 	Egress Rate // limit on all that leaves the site; zero for none
 	Nodes  []Node
+	// Networks has the addresses of the site's machines, as far as the file gives them.
+	Networks []netip.Prefix
 }
 
 // Region is a serving site. Its plain hosts are not listed: they join by themselves.
 type Region struct {
 	Name   string
 	Relays placement.List
+	// Networks is as for the Origin.
+	Networks []netip.Prefix
 }
 
 // Link is one direction of the connection between two sites.
@@ -158,6 +164,16 @@ func (c *Config) Budgets(from string) map[string]float64 {
 		}
 	}
 	return budgets
+}
+
+// Sites returns where each site's machines are.
+func (c *Config) Sites() []sites.Site {
+	all := []sites.Site{{Name: c.Origin.Site, Networks: c.Origin.Networks, Nodes: Addresses(c.Origin.Nodes)}}
+	for _, region := range c.Regions {
+		relays := names(region.Relays, func(relay placement.Relay) string { return relay.Address })
+		all = append(all, sites.Site{Name: region.Name, Networks: region.Networks, Nodes: relays})
+	}
+	return all
 }
 
 // Topology returns what routes are worked out from.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -49,7 +50,7 @@ func Parse(text []byte) (*Config, error) {
 	if len(document.Content) > 0 {
 		root = root.child("", document.Content[0])
 	}
-	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}}
+	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}, networks: claims{}}
 	config := p.config(root)
 	if mistake != nil {
 		return nil, mistake
@@ -58,7 +59,7 @@ func Parse(text []byte) (*Config, error) {
 }
 
 // parser holds what must be unique across the sections of a file.
-type parser struct{ sites, nodes, addresses claims }
+type parser struct{ sites, nodes, addresses, networks claims }
 
 func (p parser) config(f field) *Config {
 	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "origin", "regions", "links")
@@ -132,17 +133,38 @@ func parseTables(f field) []Table {
 }
 
 func (p parser) origin(f field) Origin {
-	fields := f.section("site", "egress", "nodes")
+	fields := f.section("site", "egress", "nodes", "networks")
 	return Origin{
 		Site:   p.sites.add(fields["site"], optional(fields["site"], "origin", parseName)),
 		Egress: optional(fields["egress"], 0, parseBudget),
 		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
+
+		Networks: p.networkList(fields["networks"]),
 	}
 }
 
+func (p parser) networkList(f field) []netip.Prefix {
+	var networks []netip.Prefix
+	for _, item := range f.list(0, "") {
+		network := required(item, "10.1.0.0/16", parseNetwork)
+		p.networks.add(item, network.String())
+		networks = append(networks, network)
+	}
+	return networks
+}
+
+func parseNetwork(text string) (netip.Prefix, error) {
+	network, err := netip.ParsePrefix(text)
+	if err != nil {
+		return network, fmt.Errorf("%q is not a network: write it like 10.1.0.0/16", text)
+	}
+	return network.Masked(), nil
+}
+
 func (p parser) region(f field, shape partition.Shape) Region {
-	fields := f.section("name", "relays")
+	fields := f.section("name", "relays", "networks")
 	region := Region{Name: p.sites.add(fields["name"], required(fields["name"], "europe", parseName))}
+	region.Networks = p.networkList(fields["networks"])
 	for _, item := range fields["relays"].list(2, "so that the region is fed while one is down") {
 		region.Relays = append(region.Relays, p.relay(item, shape))
 	}

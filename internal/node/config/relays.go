@@ -44,7 +44,7 @@ func (c *Config) withRelays(of func(region string) placement.List) *Config {
 	changed := *c
 	changed.Regions = nil
 	for _, region := range c.Regions {
-		changed.Regions = append(changed.Regions, Region{Name: region.Name, Relays: of(region.Name)})
+		changed.Regions = append(changed.Regions, Region{Name: region.Name, Relays: of(region.Name), Networks: region.Networks})
 	}
 	return &changed
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ const (
 	followEvery = 30 * time.Second
 	// followRest is the same for a host that has reason to doubt what it was told.
 	followRest = 2 * time.Second
+	// wrongRelayRest is the least time before a node that is no relay of the region is asked again.
+	// It may be in another site, and a host has no share of any budget.
+	wrongRelayRest = time.Minute
 )
 
 // errWrongRelay says that a node answered, but is not a relay of the host's region.
@@ -55,6 +59,8 @@ type directory struct {
 	relays, given, remembered []string
 	// saved says that the disk has the remembered ones.
 	saved bool
+	// wrong has, by address, the last answer of each node that turned out to be no relay of the region.
+	wrong map[string]wrongAnswer
 	doubt chan struct{}
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
@@ -63,9 +69,15 @@ type directory struct {
 	trouble error
 }
 
+type wrongAnswer struct {
+	err error
+	at  time.Duration
+}
+
 func newDirectory(options Options, folder disk.FS) *directory {
 	d := &directory{
 		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, given: strings.Split(options.Relay, ","),
+		wrong:   map[string]wrongAnswer{},
 		doubt:   make(chan struct{}, 1),
 		trouble: errors.New("none has answered yet"),
 	}
@@ -222,7 +234,20 @@ func (d *directory) waiting() error {
 	return errors.New("opening its data folder")
 }
 
+// askRelay asks for a description, unless the address has lately turned out to be wrong.
 func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
+	maps.DeleteFunc(d.wrong, func(_ string, answer wrongAnswer) bool { return clock.Now()-answer.at > wrongRelayRest })
+	if answer, known := d.wrong[address]; known {
+		return nil, answer.err
+	}
+	told, err := d.call(ctx, address)
+	if errors.Is(err, errWrongRelay) {
+		d.wrong[address] = wrongAnswer{err, clock.Now()}
+	}
+	return told, err
+}
+
+func (d *directory) call(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
 	connection, err := trust.Dial(trust.Relay, address, askPatience, d.credentials.DialOption())
 	if err != nil {
 		return nil, err
@@ -232,6 +257,8 @@ func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.De
 	defer cancel()
 	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true})
 	switch {
+	case trust.Misdirected(err):
+		return nil, fmt.Errorf("%s: %w: %w", address, err, errWrongRelay)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, err)
 	case told.Role != freshetv1.Role_ROLE_RELAY || told.Site != d.region:

@@ -28,6 +28,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/transport"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -73,6 +74,7 @@ type origin struct {
 	credentials *trust.Credentials
 	replica     *exporter.Node
 	exchange    *link.Exchange
+	sites       *sites.Map
 	cluster     *idcheck.Checker
 	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
@@ -136,6 +138,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	listener.Refuse, listener.CheckCluster = o.refuse, o.cluster.CheckCaller
+	listener.Sites, listener.Charge = o.sites, o.exchange.Charge
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -163,6 +166,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
+	o.sites = sites.NewMap(cluster.Origin.Site)
 	if credentials != nil {
 		o.replica.SetNotary(o.notary())
 	}
@@ -278,7 +282,13 @@ func (o *origin) apply(cluster *config.Config) {
 	if lowered {
 		o.replica.NoteLoweredBudget()
 	}
-	o.replica.Senders.Set(cluster.Senders(o.replica.Catalog()))
+	senders, callers := cluster.Senders(o.replica.Catalog()), map[string]int{}
+	for _, region := range cluster.RegionNames() {
+		callers[region] = len(senders[region]) // every relay dials every origin node
+	}
+	o.replica.Senders.Set(senders)
+	o.exchange.SetCallers(callers)
+	o.sites.Set(cluster.Sites())
 	o.replica.SetWeights(cluster.Weights())
 	o.steering.fixedSteps.add(cluster.Tables)
 	o.steering.sampler.SetEnabled(slices.ContainsFunc(cluster.Tables, isSteered))

@@ -55,6 +55,19 @@ func (r *relay) peers(cluster *config.Config, recorded *catalog.Catalog, partiti
 	return peers
 }
 
+// callers counts the relays of each region that dial this one, by the rule of peers.
+func (r *relay) callers(cluster *config.Config, recorded *catalog.Catalog, partitions []partition.ID) map[string]int {
+	callers := map[string]int{}
+	for _, region := range cluster.RegionNames() {
+		for _, other := range cluster.Membership(recorded, region).RelaysOf(cluster.Shape(), partitions) {
+			if other.Name < r.self.Name {
+				callers[region]++
+			}
+		}
+	}
+	return callers
+}
+
 // outdated says whether the relay's own entry has changed in a way that takes a restart.
 func (r *relay) outdated(cluster *config.Config) error {
 	entry, _, err := cluster.Relay(r.self.Name)

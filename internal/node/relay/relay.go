@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/lookup"
@@ -64,6 +65,7 @@ type relay struct {
 	disk     *diskWatch
 	plan     atomic.Pointer[route.Plan]
 	others   *otherHosts
+	sites    *sites.Map
 	// lookups and pacer are nil unless the relay serves.
 	lookups *lookup.Service
 	pacer   *background.Pacer
@@ -122,7 +124,9 @@ func (r *relay) listen(options Options) (*port.Port, error) {
 // serve runs the relay until stop ends. One that serves then keeps its feeds and lookups going until it has drained.
 func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logger) error {
 	cluster := r.watcher.Current()
+	r.sites = sites.NewMap(r.region)
 	r.apply(cluster)
+	listener.Sites, listener.Charge = r.sites, r.node.Exchange.Charge
 	listener.Ready, listener.CheckCluster = r.node.Ready, r.node.Cluster.CheckCaller
 	var serving *status.Serving
 	if r.lookups != nil {
@@ -182,6 +186,8 @@ func (r *relay) apply(cluster *config.Config) {
 	partitions := r.partitionsToHold(cluster, cluster.Membership(recorded, r.region))
 	r.node.SetHolds(partitions)
 	r.node.Exchange.SetPeers(r.peers(cluster, recorded, partitions))
+	r.node.Exchange.SetCallers(r.callers(cluster, recorded, partitions))
+	r.sites.Set(cluster.Sites())
 	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region), 0)
 	if lowered {
 		r.node.Replica.NoteLoweredBudget()

@@ -1,0 +1,42 @@
+package budget
+
+import "time"
+
+// A peer that has no connection dials again and again. The kernel answers each SYN, and if the peer
+// cannot hear that, no connection comes of it, and no socket counts the answers. So a node charges
+// itself for every peer that should have called and has not. While the node is dead or paused, its floor pays.
+
+const (
+	// unansweredRate bounds the bytes a second that answer one such peer. An attempt that times out gets
+	// four SYN-ACKs, and the next comes after 3 s at the soonest. One that is refused gets a reset, at most twice a second.
+	unansweredRate = 140
+	// mostUnanswered is the part of a share that this charge may take, so that a caller can always be greeted.
+	mostUnanswered = 0.75
+)
+
+// SetCallers says how many nodes of each other site keep this one dialled.
+func (g *Gate) SetCallers(now time.Duration, bySite map[string]int) {
+	g.advance(now)
+	g.callers = bySite
+	g.countUnanswered()
+}
+
+// countUnanswered follows each change to the callers, the links or the accepted flows.
+func (g *Gate) countUnanswered() {
+	total := 0.0
+	for site, link := range g.links {
+		link.unanswered = unansweredRate * float64(max(0, g.callers[site]-link.accepted))
+		total += link.unanswered
+	}
+	if g.egress != nil {
+		g.egress.unanswered = total
+	}
+}
+
+// Accept is Connect for a connection that the far end has dialled.
+func (f *Flow) Accept(now time.Duration) {
+	f.Connect(now, 0)
+	f.accepted = true
+	f.link.accepted++
+	f.gate.countUnanswered()
+}

@@ -1,0 +1,140 @@
+// Package sites tells from a caller's address which site it is in.
+//
+// Only feeds are held to the budgets, so a node takes no other call from another site. A client's
+// certificate cannot say where it is, since one folder is copied to wherever it is needed.
+package sites
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// resolveEvery is how often host names are looked up again, and resolvePatience how long that may take.
+	resolveEvery    = time.Minute
+	resolvePatience = 10 * time.Second
+)
+
+// Site is what a configuration says of where a site's machines are.
+type Site struct {
+	Name     string
+	Networks []netip.Prefix
+	// Nodes has the HOST:PORT of its origin nodes or relays.
+	Nodes []string
+}
+
+// Map places callers. It is safe for concurrent use.
+type Map struct {
+	own     string
+	changed chan struct{}
+	sites   atomic.Pointer[[]Site]
+	table   atomic.Pointer[table]
+}
+
+// table has the networks that the configuration gives, and the subnets of the nodes that it lists.
+type table struct{ given, subnets []network }
+
+type network struct {
+	netip.Prefix
+	site string
+}
+
+// NewMap returns the map of a node in some site. It places no caller until it has been Set and is Run.
+func NewMap(own string) *Map {
+	m := &Map{own: own, changed: make(chan struct{}, 1)}
+	m.sites.Store(new([]Site))
+	m.table.Store(&table{})
+	return m
+}
+
+// Set replaces the sites.
+func (m *Map) Set(sites []Site) {
+	m.sites.Store(&sites)
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Run keeps the map up to date until ctx ends.
+func (m *Map) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		m.refresh(ctx)
+		select {
+		case <-ctx.Done():
+		case <-m.changed:
+		case <-time.After(resolveEvery):
+		}
+	}
+}
+
+func (m *Map) refresh(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
+	defer cancel()
+	next, ownKnown := &table{}, true
+	for _, site := range *m.sites.Load() {
+		for _, prefix := range site.Networks {
+			next.given = append(next.given, network{prefix, site.Name})
+		}
+		for _, node := range site.Nodes {
+			host, _, _ := net.SplitHostPort(node)
+			addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+			if err != nil && site.Name == m.own {
+				ownKnown = false
+			}
+			for _, address := range addresses {
+				next.subnets = append(next.subnets, network{subnetOf(address), site.Name})
+			}
+		}
+	}
+	if !ownKnown { // the missing node may share its subnet with another site's
+		next.subnets = nil
+	}
+	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
+	m.table.Store(next)
+}
+
+// subnetOf returns a network so small that it will hardly span two sites.
+func subnetOf(address netip.Addr) netip.Prefix {
+	address, bits := address.Unmap(), 64
+	if address.Is4() {
+		bits = 24
+	}
+	subnet, _ := address.Prefix(bits) // the length fits
+	return subnet
+}
+
+// Elsewhere returns the other site that a caller is in, or "" if it is in this one or nothing shows where it is.
+// The smallest given network that has the caller decides. Failing that, a caller is in the site of the nodes
+// in its subnet. To refuse a trainer by mistake would be an outage, so any sign of this site wins.
+func (m *Map) Elsewhere(caller, called netip.Addr) string {
+	caller = caller.Unmap().WithZone("")
+	table := m.table.Load()
+	for _, given := range table.given {
+		if !given.Contains(caller) {
+			continue
+		}
+		if given.site == m.own {
+			return ""
+		}
+		return given.site
+	}
+	if caller.IsLoopback() || subnetOf(called).Contains(caller) {
+		return ""
+	}
+	site := ""
+	for _, subnet := range table.subnets {
+		if !subnet.Contains(caller) {
+			continue
+		}
+		if subnet.site == m.own {
+			return ""
+		}
+		site = subnet.site
+	}
+	return site
+}

@@ -1,0 +1,32 @@
+package sites
+
+import (
+	"net/netip"
+	"testing"
+)
+
+func TestACallerIsPlacedByNetworkAndThenBySubnet(t *testing.T) {
+	networks := func(text string) []netip.Prefix { return []netip.Prefix{netip.MustParsePrefix(text)} }
+	m := NewMap("training")
+	m.Set([]Site{
+		{Name: "europe", Networks: networks("172.16.0.0/12"), Nodes: []string{"10.1.0.1:1", "10.9.0.1:1", "10.8.0.1:1", "127.0.1.1:1", "[fd00:1::1]:1"}},
+		{Name: "training", Networks: networks("172.16.5.0/24"), Nodes: []string{"10.0.0.1:1", "10.9.0.2:1"}},
+	})
+	m.refresh(t.Context())
+	for caller, want := range map[string]string{
+		"10.1.0.77":        "europe",
+		"::ffff:10.1.0.77": "europe",
+		"fd00:1::77":       "europe",
+		"172.20.0.1":       "europe",
+		"172.16.5.1":       "", // the smaller network
+		"10.0.0.77":        "",
+		"10.1.1.77":        "", // near is not enough
+		"10.9.0.77":        "", // both sites have a node there
+		"10.8.0.77":        "", // the subnet on which it called
+		"127.0.1.1":        "",
+	} {
+		if got := m.Elsewhere(netip.MustParseAddr(caller), netip.MustParseAddr("10.8.0.2")); got != want {
+			t.Errorf("%s is placed in %q, and should be in %q", caller, got, want)
+		}
+	}
+}
