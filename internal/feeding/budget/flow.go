@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// minTurn is the payload of the smallest turn: a full segment on Ethernet.
+	// minTurn is the payload of the smallest turn, unless the budget is thin: a full segment on Ethernet.
 	minTurn = 1460
 
 	// maxQueue is how much of its link's time a flow may have waiting in the
@@ -22,6 +22,7 @@ const (
 // Flow is one connection's use of a link.
 type Flow struct {
 	gate  *Gate
+	site  string
 	link  *limit
 	meter meter
 	// accepted says that the far end dialled.
@@ -31,6 +32,11 @@ type Flow struct {
 	waiting bool
 	served  recent
 	watch   progressWatch
+
+	// The turn in progress is for turnBytes of payload, and began when the kernel had been given writtenBefore.
+	turnBytes     int
+	writtenBefore uint64
+	restUntil     time.Duration // before which it gets no turn
 
 	turn      float64 // wire bytes of the turn in progress
 	committed float64 // charged to the pace but not yet on the wire
@@ -59,6 +65,7 @@ func (f *Flow) Observe(now time.Duration, counters Counters) {
 
 // Finish ends a turn, whose writes must have been observed. What it did not use goes back.
 func (f *Flow) Finish() {
+	f.restIfSmall()
 	f.turn = 0
 	f.book(0)
 }
@@ -75,6 +82,7 @@ func (f *Flow) Connect(now time.Duration, opening int) {
 func (f *Flow) Close() {
 	f.turn, f.meter = 0, meter{}
 	f.book(0)
+	f.link.flows--
 	f.gate.flows = slices.DeleteFunc(f.gate.flows, func(other *Flow) bool { return other == f })
 	if f.accepted {
 		f.accepted = false
@@ -129,7 +137,7 @@ func (f *Flow) rate() float64 {
 
 // nextTurn sizes a turn at about a Step of the link's time, and gives its cost on the wire.
 func (f *Flow) nextTurn() (Turn, float64) {
-	bytes := max(int(f.rate()*Step.Seconds()), minTurn)
+	bytes := max(int(f.rate()*Step.Seconds()), min(minTurn, f.roundTurn()))
 	unit := min(f.meter.segment(), bytes)
 	bytes -= bytes % unit
 	return Turn{Bytes: bytes, Unit: unit}, f.meter.onWire(bytes)

@@ -28,6 +28,8 @@ type Gate struct {
 	flows  []*Flow
 	// callers is how many nodes of each site dial this one.
 	callers map[string]int
+	// reverse has the budget of the link back from each site.
+	reverse map[string]float64
 }
 
 // limit is a configured budget and this node's account under it.
@@ -36,8 +38,8 @@ type limit struct {
 	budget  float64 // bits a second, as configured
 	inForce float64 // above budget until a lowered budget binds
 	bytes   int64
-	// accepted counts a link's flows that the far end has dialled.
-	accepted int
+	// A link has so many flows, of which the far end has dialled those that were accepted.
+	flows, accepted int
 }
 
 // Usage is what a node has sent on one link.
@@ -142,7 +144,8 @@ func (g *Gate) Open(site string) (*Flow, error) {
 	if link == nil || link.budget == 0 {
 		return nil, fmt.Errorf("no link to site %q has a budget; add one under links in the configuration", site)
 	}
-	flow := &Flow{gate: g, link: link}
+	flow := &Flow{gate: g, site: site, link: link}
+	link.flows++
 	g.flows = append(g.flows, flow)
 	return flow, nil
 }
@@ -157,7 +160,7 @@ func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
 	g.advance(now)
 	var waiting []*Flow
 	for _, flow := range g.flows {
-		if flow.waiting {
+		if flow.waiting && flow.restUntil <= g.now {
 			flow.served.decay(g.now)
 			waiting = append(waiting, flow)
 		}
@@ -172,6 +175,7 @@ func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
 			return // or flows with smaller turns could keep this one out for ever
 		}
 		flow.waiting, flow.turn = false, cost
+		flow.turnBytes, flow.writtenBefore = turn.Bytes, flow.meter.written()
 		flow.book(0)
 		turn.Rate = flow.fairRate() * float64(turn.Bytes) / cost
 		give(flow, turn)

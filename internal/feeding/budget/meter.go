@@ -79,6 +79,9 @@ func (m *meter) onWire(payload int) float64 {
 	return float64(payload + m.segments(payload)*m.header())
 }
 
+// written is the payload that the kernel has been given, and what it has sent again.
+func (m *meter) written() uint64 { return m.last.Sent + uint64(m.last.Unsent) }
+
 func (m *meter) queued() float64 { return m.onWire(m.last.Unsent) }
 
 // unasked is what the kernel may send though the process does nothing more:

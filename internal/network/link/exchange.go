@@ -131,6 +131,11 @@ func (x *Exchange) SetBudgets(links map[string]float64, egress float64) (lowered
 	return lowered
 }
 
+// SetReverseBudgets sets the bits a second of the link back from each site, which carries the acknowledgements.
+func (x *Exchange) SetReverseBudgets(bySite map[string]float64) {
+	x.throttle.with(func(_ time.Duration, gate *budget.Gate) { gate.SetReverseBudgets(bySite) })
+}
+
 // SetCallers says how many nodes of each other site keep this one dialled.
 func (x *Exchange) SetCallers(bySite map[string]int) {
 	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetCallers(now, bySite) })

@@ -187,9 +187,10 @@ func (s *socket) read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Write sends p, in as many turns as that takes. It is for handshakes, and gives up after a silence.
+// Write sends p, in as many turns as that takes. It is for handshakes, and gives up if a turn takes longer than a silence.
 func (s *socket) Write(p []byte) (int, error) {
-	defer time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) }).Stop()
+	patience := time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) })
+	defer patience.Stop()
 	s.outbox.Write(p)
 	for s.outbox.Len() > 0 {
 		turn, err := s.awaitTurn(idle)
@@ -201,6 +202,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		patience.Reset(silence)
 	}
 	return len(p), nil
 }

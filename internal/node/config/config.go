@@ -166,6 +166,17 @@ func (c *Config) Budgets(from string) map[string]float64 {
 	return budgets
 }
 
+// BudgetsTo returns the bits a second that a site may be sent by each site it has a link to.
+func (c *Config) BudgetsTo(to string) map[string]float64 {
+	budgets := map[string]float64{}
+	for _, link := range c.Links {
+		if link.To == to {
+			budgets[link.From] = float64(link.Budget)
+		}
+	}
+	return budgets
+}
+
 // Sites returns where each site's machines are.
 func (c *Config) Sites() []sites.Site {
 	all := []sites.Site{{Name: c.Origin.Site, Networks: c.Origin.Networks, Nodes: Addresses(c.Origin.Nodes)}}
@@ -183,13 +194,7 @@ func (c *Config) Topology() route.Topology {
 		Origin: c.Origin.Site, Nodes: len(c.Origin.Nodes), Egress: float64(c.Origin.Egress),
 	}
 	for _, region := range c.Regions {
-		inbound := map[string]float64{}
-		for _, link := range c.Links {
-			if link.To == region.Name {
-				inbound[link.From] = float64(link.Budget)
-			}
-		}
-		routed, holders := route.Region{Name: region.Name, Inbound: inbound}, region.Relays.Holders(c.Shape())
+		routed, holders := route.Region{Name: region.Name, Inbound: c.BudgetsTo(region.Name)}, region.Relays.Holders(c.Shape())
 		routed.Relays, routed.Preferred = numberPreferred(holders, func(relay placement.Relay) string { return relay.Name })
 		routed.Shards, routed.ShardOf = numberPreferred(holders, shardOf)
 		topology.Regions = append(topology.Regions, routed)

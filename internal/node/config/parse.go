@@ -76,6 +76,9 @@ func (p parser) config(f field) *Config {
 		c.Regions = append(c.Regions, p.region(region, c.Shape()))
 	}
 	c.Links = parseLinks(top["links"], c.Origin.Site, c.RegionNames())
+	if *f.mistake == nil {
+		c.checkConnections(top["links"], top["origin"])
+	}
 	return c
 }
 

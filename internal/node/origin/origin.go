@@ -288,6 +288,7 @@ func (o *origin) apply(cluster *config.Config) {
 	}
 	o.replica.Senders.Set(senders)
 	o.exchange.SetCallers(callers)
+	o.exchange.SetReverseBudgets(cluster.BudgetsTo(cluster.Origin.Site))
 	o.sites.Set(cluster.Sites())
 	o.replica.SetWeights(cluster.Weights())
 	o.steering.fixedSteps.add(cluster.Tables)

@@ -187,6 +187,7 @@ func (r *relay) apply(cluster *config.Config) {
 	r.node.SetHolds(partitions)
 	r.node.Exchange.SetPeers(r.peers(cluster, recorded, partitions))
 	r.node.Exchange.SetCallers(r.callers(cluster, recorded, partitions))
+	r.node.Exchange.SetReverseBudgets(cluster.BudgetsTo(r.region))
 	r.sites.Set(cluster.Sites())
 	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region), 0)
 	if lowered {
