@@ -15,9 +15,6 @@ type witness struct {
 }
 
 func (w *world) lenders() map[string]string {
-	if !w.mesh {
-		return nil
-	}
 	lenders := map[string]string{}
 	for _, region := range w.regions {
 		lenders[region+"-relay-0"], lenders[region+"-relay-1"] = region+"-relay-1", region+"-relay-0"

@@ -73,13 +73,6 @@ func (w *world) listRelays(region string, indexes ...int) {
 	w.membership.file.Relays[region] = list
 }
 
-func (w *world) meshRegions() []string {
-	if w.mesh {
-		return w.regions
-	}
-	return nil
-}
-
 func (w *world) recorded(region string) placement.Membership {
 	recorded, _ := w.membership.decided.Membership(region)
 	return recorded
@@ -172,7 +165,7 @@ func (w *world) countSenders() {
 
 // checkLoans is the check of stepLoans for relays that change. It counts those that can reach another region.
 func (w *world) checkLoans() {
-	for _, region := range w.meshRegions() {
+	for _, region := range w.regions {
 		for _, to := range append(slices.Clone(w.regions), home) {
 			w.checkLink(region, to)
 		}

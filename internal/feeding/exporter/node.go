@@ -26,10 +26,8 @@ type Options struct {
 	Admit func(now time.Duration, s Subscription) bool
 	// Listed, if set, says which relays belong to a region. One that has been removed is no witness; see claims.go.
 	Listed func(relay, region string) bool
-	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	// Lenders names, for each relay, the relay whose share of the budgets it may borrow. The catalog replaces it, once that is known.
 	Lenders map[string]string
-	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
-	MeshRegions []string
 }
 
 // Node is an origin node's copies and peers.
@@ -55,7 +53,7 @@ func New(options Options) *Node {
 }
 
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
-	for _, region := range n.options.MeshRegions {
+	for _, region := range n.options.Regions {
 		if membership, known := recorded.Membership(region); known {
 			division, _ := share.Divide(membership, n.options.Shape())
 			n.Witness.SetDivision(region, division)

@@ -47,7 +47,7 @@ func (n *Node) followCatalog(recorded *catalog.Catalog) {
 		base.Unlock()
 	}
 	region := n.options.Self.Site
-	if membership, known := recorded.Membership(region); known && slices.Contains(n.options.MeshRegions, region) {
+	if membership, known := recorded.Membership(region); known {
 		n.Loans.SetDivision(share.Divide(membership, n.options.Shape()))
 	}
 }

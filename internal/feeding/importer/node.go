@@ -11,7 +11,6 @@
 package importer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -34,10 +33,8 @@ type Options struct {
 	NoRefill bool
 	// Secret keys the sums by which a host's rows are checked. No host may be able to guess it.
 	Secret [32]byte
-	// Lenders names, for each relay of a region that has links to others, the relay whose share of them it may borrow.
+	// Lenders names, for each relay, the relay whose share of the budgets it may borrow. The catalog replaces it, once that is known.
 	Lenders map[string]string
-	// MeshRegions lists those regions. Their relays in the catalog replace Lenders, once that is known.
-	MeshRegions []string
 }
 
 // Node is a relay's copies and peers.
@@ -88,9 +85,7 @@ func (n *Node) afterTick(now time.Duration) {
 	for base := range n.Copies {
 		base.Policy.(*relayCopy).countOwnLookups(now)
 	}
-	if slices.Contains(n.options.MeshRegions, n.options.Self.Site) {
-		n.Loans.SetLoad(n.forwarded())
-	}
+	n.Loans.SetLoad(n.forwarded())
 }
 
 // forwarded counts the partitions that the relay feeds to each other site.

@@ -58,16 +58,16 @@ func (c *Config) Senders(recorded *catalog.Catalog) map[string][]string {
 	return senders
 }
 
-// MeshRegions lists the regions that have links to other regions. Their relays lend each other their shares of those links.
+// MeshRegions lists the regions that have links to other regions.
 func (c *Config) MeshRegions() []string {
 	return slices.DeleteFunc(c.RegionNames(), func(region string) bool { return len(c.Budgets(region)) <= 1 })
 }
 
-// Lenders names, for each relay of those regions, the one whose partitions it takes over, and so whose budget it may need.
+// Lenders names, for each relay, the one whose partitions it takes over, and so whose budget it may need.
 func (c *Config) Lenders() map[string]string {
 	lenders := map[string]string{}
-	for _, region := range c.MeshRegions() {
-		maps.Copy(lenders, c.relaysIn(region).Predecessors())
+	for _, region := range c.Regions {
+		maps.Copy(lenders, region.Relays.Predecessors())
 	}
 	return lenders
 }

@@ -162,7 +162,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
 	o.replica = exporter.New(exporter.Options{
-		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Lenders: cluster.Lenders(), MeshRegions: cluster.MeshRegions(),
+		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Lenders: cluster.Lenders(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials

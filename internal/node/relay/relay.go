@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +24,6 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
-	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -166,17 +164,11 @@ func (r *relay) trouble() error {
 	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), cluster.Disagreement(r.node.Replica.Catalog()), r.outdated(cluster))
 }
 
-// holdShare lets the relay spend its part of the links out of its region. Where
-// those carry rows, that part is on loan, and a dead relay's goes to its borrower.
+// holdShare lets the relay spend its part of the links out of its region. That part follows its work, even
+// on the link to the origin: it pays for the acknowledgements, and so limits how much the relay can take in.
 func (r *relay) holdShare(ctx context.Context) {
-	lends := slices.Contains(r.watcher.Current().MeshRegions(), r.region)
 	for range clock.Ticks(ctx, loan.Term/40) {
-		senders := r.importer.Senders.Count()
-		share := link.Share{Senders: senders, Kept: 1 / float64(senders)}
-		if lends {
-			share = r.importer.Loans.Share(clock.Now(), senders)
-		}
-		r.node.Exchange.SetShare(share)
+		r.node.Exchange.SetShare(r.importer.Loans.Share(clock.Now(), r.importer.Senders.Count()))
 	}
 }
 
@@ -208,10 +200,9 @@ func (r *relay) nodeOptions(folder disk.FS, listener *port.Port, log *slog.Logge
 		Route: func(p partition.ID, view route.View) route.Choice {
 			return r.plan.Load().Choose(r.region, p, view)
 		},
-		Serves:      r.self.Serves,
-		NoRefill:    cluster.Feeds.NoRefill,
-		Lenders:     cluster.Lenders(),
-		MeshRegions: cluster.MeshRegions(),
+		Serves:   r.self.Serves,
+		NoRefill: cluster.Feeds.NoRefill,
+		Lenders:  cluster.Lenders(),
 	}
 	options.Log = log
 	_, _ = rand.Read(options.Secret[:]) // it never fails
