@@ -147,7 +147,8 @@ func (f *Flow) stalled(cost float64) bool {
 	return f.meter.queued() > max(f.rate()*maxQueue.Seconds(), cost)
 }
 
-// fairRate is the flow's part, by weight, of the tighter of its budgets.
+// fairRate is the flow's part, by weight, of the tighter of its budgets. It leaves out what the
+// other flows need to stay alive, which on a thin budget is most of it, whatever their weights.
 func (f *Flow) fairRate() float64 {
 	own := max(f.weight, 1)
 	onLink, all := own, own
@@ -160,9 +161,9 @@ func (f *Flow) fairRate() float64 {
 			onLink += other.weight
 		}
 	}
-	rate := f.link.rate * float64(own) / float64(onLink)
+	rate := spareRate(f.link.rate, f.link.flows) * float64(own) / float64(onLink)
 	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, egress.rate*float64(own)/float64(all))
+		rate = min(rate, spareRate(egress.rate, len(f.gate.flows))*float64(own)/float64(all))
 	}
 	return rate
 }

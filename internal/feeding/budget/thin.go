@@ -82,3 +82,8 @@ func (f *Flow) restIfSmall() {
 	rest := time.Duration(float64(headers) / (narrower / 8 * smallSegmentsPart) * float64(time.Second))
 	f.restUntil = max(f.restUntil, f.gate.now-max(smallSegmentsBurst*rest, burst)) + rest
 }
+
+// spareRate is what one of so many flows can expect of a rate, while the others have only pings to send.
+func spareRate(rate float64, flows int) float64 {
+	return max(rate-connectionRate*float64(flows-1), rate/float64(flows))
+}

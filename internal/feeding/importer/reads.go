@@ -86,9 +86,23 @@ func (c *relayCopy) reportLookups(now time.Duration) {
 	}
 	c.tally.SetLimit(int(limit))
 	reports := c.tally.Report(c.PrefixBits)
-	if in != nil {
-		in.PostReads(reports)
+	if in == nil {
+		return
 	}
+	in.PostReads(reports)
+	// On a thin link even the smallest reports exceed their share, and must come less often.
+	if rate := reportRate(in.Peer) * reportShare; rate > 0 {
+		c.nextReport = now + max(interval, timeToSend(reports, rate))
+	}
+}
+
+// timeToSend returns how long some reports take at so many bytes a second.
+func timeToSend(reports []*wire.Reads, rate float64) time.Duration {
+	bytes := 0
+	for _, report := range reports {
+		bytes += proto.Size(report)
+	}
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // recallLookups tells a new source what the region has read, on part of the way back.
@@ -99,10 +113,7 @@ func (c *relayCopy) recallLookups(now time.Duration) {
 	}
 	reports := in.Receiver.History(now, c.PrefixBits)
 	in.PostReads(reports)
-	for _, report := range reports {
-		seconds := float64(proto.Size(report)) / (reportRate(in.Peer) * recallShare)
-		c.nextRecall = max(c.nextRecall, now) + time.Duration(seconds*float64(time.Second))
-	}
+	c.nextRecall = now + timeToSend(reports, reportRate(in.Peer)*recallShare)
 }
 
 // reportRate returns one partition's part of the bytes that may be sent to a source each second.

@@ -75,9 +75,9 @@ type Conn struct {
 	restUntil time.Duration
 
 	mu sync.Mutex
-	// outbox is the small messages that go ahead of rows.
-	outbox  []*wire.Message
-	streams []*Stream
+	// outbox is the small messages that go ahead of rows, and optional those of them that may be lost, which go second.
+	outbox, optional []*wire.Message
+	streams          []*Stream
 	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
 	favoured *Stream
 	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
@@ -214,12 +214,13 @@ func (c *Conn) Post(message *wire.Message) {
 	c.wake()
 }
 
-// PostIfRoom is Post for a message that may be lost.
+// PostIfRoom is Post for a message that may be lost. It holds up none that a session is waiting for:
+// on a thin link, a session would give up behind a minute's worth of such messages, and the next would add to them.
 func (c *Conn) PostIfRoom(message *wire.Message) {
 	c.mu.Lock()
-	room := len(c.outbox) < 16+2*c.options.Partitions
-	c.mu.Unlock()
-	if room {
-		c.Post(message)
+	defer c.mu.Unlock()
+	if len(c.outbox)+len(c.optional) < 16+2*c.options.Partitions {
+		c.optional = append(c.optional, message)
+		c.wake()
 	}
 }
