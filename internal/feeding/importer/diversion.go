@@ -80,21 +80,27 @@ func (t *traffic) loadOf(now time.Duration, sender replica.Identity) route.Load 
 	return route.Load{Oldest: t.last.sites[sender.Site].Oldest} // our sibling may be filling that node's share
 }
 
+// congestedFrom reports whether some connection on the partition's way through a sender is congested just now.
+func (c *relayCopy) congestedFrom(now time.Duration, sender *replica.Peer) bool {
+	// The sender's word waits behind the rows. If it is long in coming, so is the echo of our ping.
+	gauges := sender.Gauges(now)
+	return gauges.RemoteCongested || gauges.Stalled || sender.Offered().Congested.Has(c.ID)
+}
+
 // divert counts the copy in its sender's load, and moves it to the route's alternative once that advice has stood.
-func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, alternative string) {
+func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, choice route.Choice) {
+	alternative := choice.Alternative
 	shared, target := &c.node.traffic, c.Options.Target
 	seen := route.Import{Age: c.roughAge(now), Advised: c.importing() && alternative != ""}
 	if current != nil {
 		sender := current.Peer
-		gauges := sender.Gauges(now)
 		seen.Sender = sender.Remote.Name
 		seen.Comparing = current.Receiver.State() != feed.Opening && current.Receiver.State() < feed.Streaming
-		// The sender's word waits behind the rows. If it is long in coming, so is the echo of our ping.
-		seen.Congested = gauges.RemoteCongested || gauges.Stalled || sender.Offered().Congested.Has(c.ID)
+		seen.Congested = c.congestedFrom(now, sender)
 		shared.counted.add(sender.Remote, seen.Age)
 	}
 	due := c.diversion.Step(now, target, seen)
-	if !due || current == nil || now < shared.nextDiversion {
+	if !due || current == nil || now < shared.nextDiversion && !choice.Urgent {
 		return
 	}
 	c.Log.Info("going round a slow link", "from", c.route.Current(), "to", alternative)

@@ -94,7 +94,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	}
 	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
 	c.stepChoice(now, peers, site, source)
-	c.divert(now, current, choice.Alternative)
+	c.divert(now, current, choice)
 
 	switch {
 	case source != nil:
@@ -194,7 +194,8 @@ func (c *relayCopy) offerBy(now time.Duration, peer *replica.Peer) route.Offer {
 	age := time.Duration(offer.Age(c.ID)) * (c.Options.Target / agesPerTarget)
 	return route.Offer{
 		Site: peer.Remote.Site, Hops: offer.Hops(c.ID), Age: age,
-		Silence: peer.Silence(now), Flapping: c.node.flaps.isFlapping(now, peer), Load: c.node.traffic.loadOf(now, peer.Remote),
+		Congested: c.congestedFrom(now, peer),
+		Silence:   peer.Silence(now), Flapping: c.node.flaps.isFlapping(now, peer), Load: c.node.traffic.loadOf(now, peer.Remote),
 	}
 }
 

@@ -35,7 +35,9 @@ type Offer struct {
 	Silence time.Duration
 	// Flapping says that connections to the sender have lately kept breaking.
 	Flapping bool
-	Load     Load
+	// Congested says that the connection to the sender is, or some link before it; see View.
+	Congested bool
+	Load      Load
 }
 
 // View is what a relay knows about one partition.
@@ -59,6 +61,8 @@ type Choice struct {
 	Wait time.Duration
 	// Alternative, if set, is a site to divert the partition to, because its source is slow.
 	Alternative string
+	// Urgent says that the diversion should not wait for those of the relay's other partitions.
+	Urgent bool
 }
 
 // Choose says where a region should take a partition from. Ask again as the view changes.
@@ -66,11 +70,12 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
 	c.passOverSilent()
-	alternative := c.alternative()
+	entry := c.newEntry()
+	alternative := cmp.Or(entry, c.alternative())
 	c.passOverFlapping()
 	c.passOverBrokenNeighbour()
 	site := c.best()
-	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative}
+	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative, Urgent: entry != ""}
 }
 
 type chooser struct {
