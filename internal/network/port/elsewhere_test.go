@@ -1,0 +1,55 @@
+package port_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/sites"
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
+	p, err := port.Listen("127.0.0.1:0", port.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var charged atomic.Int64
+	p.Sites, p.Charge = sites.NewMap("training"), func(_ string, bytes int) { charged.Add(int64(bytes)) }
+	p.Sites.Set([]sites.Site{{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}})
+	ctx, stop := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() { served <- p.Serve(ctx) }()
+	defer func() { stop(); <-served }()
+	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Elsewhere(loopback, loopback) == ""; {
+		time.Sleep(time.Millisecond)
+	}
+
+	answer, err := http.Get("http://" + p.Address() + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusForbidden || !strings.Contains(string(text), "run this in its site") {
+		t.Errorf("HTTP got %s: %s", answer.Status, text)
+	}
+	connection, err := trust.Dial(trust.Origin, p.Address(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if _, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}); !trust.Misdirected(err) {
+		t.Errorf("gRPC got %v", err)
+	}
+	if charged.Load() == 0 {
+		t.Error("the refusals were charged to no link")
+	}
+}
