@@ -30,6 +30,7 @@ type Flow struct {
 
 	weight  int // at the last Ask
 	waiting bool
+	askedAt time.Duration
 	served  recent
 	watch   progressWatch
 
@@ -54,7 +55,12 @@ type Turn struct {
 }
 
 // Ask puts the flow in line for a turn. Its weight is about the number of its feeds that have a backlog.
-func (f *Flow) Ask(weight int) { f.weight, f.waiting = weight, true }
+func (f *Flow) Ask(weight int) {
+	if !f.waiting {
+		f.askedAt = f.gate.now
+	}
+	f.weight, f.waiting = weight, true
+}
 
 // Observe charges what the kernel has sent since the last reading. Call it every [Step].
 func (f *Flow) Observe(now time.Duration, counters Counters) {
@@ -96,6 +102,9 @@ func (f *Flow) Close() {
 // than the way in, TCP's flow control has to slow the far end.
 func (f *Flow) Read(now time.Duration, bytes int) (wait time.Duration) {
 	f.gate.advance(now)
+	if f.starves() { // acknowledgements need no turn, and could take all of the share
+		bytes *= starvedReading
+	}
 	for _, l := range f.limits() {
 		wait = max(wait, l.read(float64(bytes)))
 	}
@@ -125,7 +134,14 @@ func (f *Flow) book(sent float64) {
 	f.served.amount += sent
 }
 
-func (f *Flow) rank() float64 { return (f.served.amount + f.committed) / float64(max(f.weight, 1)) }
+// rank is lowest for the flow that should go first. One that has waited for a round goes before all that have not:
+// a flow that takes in rows is charged for acknowledging them, and would otherwise never be the one that has sent least.
+func (f *Flow) rank() float64 {
+	if f.isStarved() {
+		return -f.waited().Seconds()
+	}
+	return (f.served.amount + f.committed) / float64(max(f.weight, 1))
+}
 
 // rate is the tighter of the flow's accounts.
 func (f *Flow) rate() float64 {

@@ -3,6 +3,7 @@ package budget
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -23,12 +24,15 @@ const (
 	tinyTurn = 200
 
 	// smallSegmentsPart is how much of the narrower direction of a link the headers of small segments may take.
-	smallSegmentsPart = 0.2
+	smallSegmentsPart = 0.125
 	// smallSegmentsBurst is how many a connection may send at once, after it has been quiet.
 	smallSegmentsBurst = 3
 
+	// starvedReading is how many times slower a node reads while one of its connections has waited for a round.
+	starvedReading = 3
+
 	// leastFloor is in bytes a second. A sender has it as its floor, unless an equal share is less.
-	leastFloor = 2048
+	leastFloor = 3072
 	// connectionRate is the bytes a second that one connection needs for its pings, its reports and its acknowledgements.
 	connectionRate = 300
 )
@@ -62,6 +66,9 @@ func (f *Flow) roundTurn() int {
 	if egress := f.gate.egress; egress != nil {
 		rate = min(rate, egress.rate/float64(len(f.gate.flows)))
 	}
+	if f.isStarved() { // acknowledgements are taking much of the rate
+		rate /= 2
+	}
 	return max(int(rate*round.Seconds()), tinyTurn)
 }
 
@@ -87,3 +94,30 @@ func (f *Flow) restIfSmall() {
 func spareRate(rate float64, flows int) float64 {
 	return max(rate-connectionRate*float64(flows-1), rate/float64(flows))
 }
+
+// ReceiveBuffer returns how many bytes the kernel should hold for the flow's reader, or zero to leave that to it.
+//
+// Where the link in is much wider than the link out, [Flow.Read] slows the far end, but only once the kernel's
+// buffer is full. On a thin budget the usual buffer is many seconds of reading, and every ping would wait behind it.
+func (f *Flow) ReceiveBuffer() int {
+	const (
+		lopsided    = 3
+		roundTrip   = 100 * time.Millisecond // for which the buffer must not limit the link
+		usualBuffer = 128 << 10
+	)
+	bytes := intake * f.link.budget / 8 * roundTrip.Seconds()
+	if f.gate.reverse[f.site] < lopsided*f.link.budget || bytes >= usualBuffer {
+		return 0
+	}
+	return int(bytes)
+}
+
+// starves reports whether some flow of the link has waited for a round.
+func (f *Flow) starves() bool {
+	return slices.ContainsFunc(f.gate.flows, func(other *Flow) bool { return other.link == f.link && other.isStarved() })
+}
+
+// waited returns how long the flow has been in line for a turn, once rested.
+func (f *Flow) waited() time.Duration { return f.gate.now - max(f.askedAt, f.restUntil) }
+
+func (f *Flow) isStarved() bool { return f.waiting && f.waited() > round }

@@ -19,6 +19,9 @@ const (
 	reportShare      = 0.08
 	recallShare      = 0.5
 	reportedRowBytes = 4
+	// A connection gets no reports while it has under leastRate bytes a second, or its frames wait for longestWait.
+	leastRate   = 3000
+	longestWait = time.Second
 )
 
 // reads carries the region's counts of lookups to the site that feeds it.
@@ -54,7 +57,10 @@ func (c *relayCopy) countOwnLookups(now time.Duration) {
 	defer c.Unlock()
 	if !c.importing() {
 		for _, in := range c.Inbound {
-			in.PostReads(reports)
+			// A relay that has only asked to import has a session with another site too. These reports are not cut to fit a budget.
+			if in.Peer.Local() {
+				in.PostReads(reports)
+			}
 		}
 		return
 	}
@@ -86,14 +92,18 @@ func (c *relayCopy) reportLookups(now time.Duration) {
 	}
 	c.tally.SetLimit(int(limit))
 	reports := c.tally.Report(c.PrefixBits)
-	if in == nil {
+	if in == nil || isStrained(now, in.Peer) {
 		return
 	}
 	in.PostReads(reports)
 	// On a thin link even the smallest reports exceed their share, and must come less often.
-	if rate := reportRate(in.Peer) * reportShare; rate > 0 {
-		c.nextReport = now + max(interval, timeToSend(reports, rate))
-	}
+	c.nextReport = now + max(interval, timeToSend(reports, reportRate(in.Peer)*reportShare))
+}
+
+// isStrained reports whether the way to a source has no room for counts of lookups. They only change
+// the order of rows. There, one report would hold up for seconds the pings that every proof of freshness needs.
+func isStrained(now time.Duration, source *replica.Peer) bool {
+	return source.Rate() < leastRate || source.FrameWait(now) > longestWait
 }
 
 // timeToSend returns how long some reports take at so many bytes a second.
@@ -108,7 +118,7 @@ func timeToSend(reports []*wire.Reads, rate float64) time.Duration {
 // recallLookups tells a new source what the region has read, on part of the way back.
 func (c *relayCopy) recallLookups(now time.Duration) {
 	in := c.RemoteInbound()
-	if in == nil || now < c.nextRecall || reportRate(in.Peer) == 0 {
+	if in == nil || now < c.nextRecall || isStrained(now, in.Peer) {
 		return
 	}
 	reports := in.Receiver.History(now, c.PrefixBits)

@@ -111,3 +111,18 @@ func TestAPeerThatNeverReadsIsDropped(t *testing.T) {
 		t.Error("the connection goes on taking requests, though their answers pile up")
 	}
 }
+
+func TestMessagesThatMayBeLostHoldUpNoOthers(t *testing.T) {
+	from, _ := open(0)
+	to, heard := open(0)
+	for range 10 {
+		from.PostIfRoom(&wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Block: make([]byte, 1000)}}})
+	}
+	from.Post(hurry())
+	if err := to.Receive(0, from.Next(0, nil, 500)); err != nil {
+		t.Fatal(err)
+	}
+	if heard.messages[0].GetHurry() == nil {
+		t.Error("the message that a session waits for did not come first")
+	}
+}

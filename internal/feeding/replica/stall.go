@@ -20,6 +20,8 @@ const (
 	leastPatience = 10 * time.Second
 	// maxDoublings limits how much more patient a receiver becomes.
 	maxDoublings = 4
+	// answerFrames is how many frames a receiver's answers may take to leave, on a thin way back.
+	answerFrames = 8
 )
 
 // patience is how long a session may stand still. On a full link the frontier is a target old already,
@@ -37,7 +39,8 @@ func (c *Copy) endSilentSessions(now time.Duration) {
 		}
 		// A connection that is silent as a whole is its driver's to end.
 		silence := now - in.Peer.Silence(now) - in.heardAt
-		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings) {
+		// The sender may be waiting for our answer, which may be waiting for our budget.
+		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings)+answerFrames*in.Peer.FrameWait(now) {
 			c.Log.Warn("beginning a feed again, since it has sent nothing", "from", in.Peer.Remote.Name, "for", silence.Round(time.Second))
 			c.stalls[in.Peer]++
 			in.Unsubscribe()

@@ -109,6 +109,7 @@ func (s *socket) attach(conn *net.TCPConn) error {
 // or all estimates, since each reading is charged by its difference from the last.
 func (s *socket) watch() {
 	tuneForDistance(s.conn)
+	s.permit.setResize(s.resizeBuffer)
 	last, kernelCounts := kernelCounters(s.conn)
 	if !kernelCounts {
 		s.permit.watch(s.counted.estimate)
@@ -120,6 +121,15 @@ func (s *socket) watch() {
 		}
 		return last
 	})
+}
+
+// resizeBuffer sets the kernel's receive buffer. Once that has been set, only a new connection is sized by the kernel again.
+func (s *socket) resizeBuffer(bytes int) {
+	if bytes == 0 {
+		s.fail(errors.New("the link's budgets have changed, and it needs a larger buffer"))
+		return
+	}
+	_ = s.conn.SetReadBuffer(bytes) // without it the connection is only slower to answer
 }
 
 // interrupt ends reads and writes in progress. The descriptor stays open until

@@ -28,6 +28,9 @@ type permit struct {
 	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
 	// tell, unless nil, is given budget.Flow.Held at each step. It is guarded by throttle.mu.
 	tell func(held time.Duration, resentBytes int64)
+	// resize, unless nil, is given each change in budget.Flow.ReceiveBuffer, which was last buffer. Both are guarded by throttle.mu.
+	resize func(bytes int)
+	buffer int
 }
 
 func newThrottle() *throttle {
@@ -56,6 +59,7 @@ func (t *throttle) run(ctx context.Context) {
 func (t *throttle) step(now time.Duration, _ *budget.Gate) {
 	for _, permit := range t.permits {
 		permit.observe()
+		permit.followBuffer()
 		if permit.tell != nil {
 			permit.tell(permit.flow.Held())
 		}
@@ -92,6 +96,17 @@ func (l *permit) observe() {
 		counters := l.counters()
 		l.flow.Observe(clock.Now(), counters)
 	}
+}
+
+func (l *permit) followBuffer() {
+	if buffer := l.flow.ReceiveBuffer(); l.resize != nil && buffer != l.buffer {
+		l.buffer = buffer
+		l.resize(buffer)
+	}
+}
+
+func (l *permit) setResize(resize func(bytes int)) {
+	l.throttle.with(func(time.Duration, *budget.Gate) { l.resize = resize })
 }
 
 func (l *permit) connect(opening int) {

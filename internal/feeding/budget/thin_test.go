@@ -1,0 +1,124 @@
+package budget_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/budget"
+)
+
+const leastBudget = 100e3
+
+// thinNode is one sender on a link of the least budget. It has lost every lease.
+type thinNode struct {
+	now   time.Duration
+	gate  *budget.Gate
+	peers []*thinPeer
+}
+
+// thinPeer is a connection that always has another frame of some size, and that acknowledges so many segments a second.
+type thinPeer struct {
+	frame, acks      int
+	flow             *budget.Flow
+	counters         budget.Counters
+	turns            int
+	lastTurn, silent time.Duration
+}
+
+func newThinNode(senders int, forth, back float64, peers ...*thinPeer) *thinNode {
+	n := &thinNode{gate: budget.NewGate(0), peers: peers}
+	n.gate.SetBudgets(0, map[string]float64{"far": forth}, 0)
+	n.gate.SetReverseBudgets(map[string]float64{"far": back})
+	n.gate.SetShare(0, budget.Share{Senders: senders})
+	for _, p := range peers {
+		p.flow, _ = n.gate.Open("far")
+		p.counters = budget.Counters{Segment: segment, Header: header}
+	}
+	return n
+}
+
+func (n *thinNode) run(span time.Duration) {
+	for end := n.now + span; n.now < end; n.now += budget.Step {
+		for _, p := range n.peers {
+			if p.acks > 0 && n.now%(time.Second/time.Duration(p.acks)) < budget.Step {
+				p.counters.Segments++
+			}
+			p.flow.Observe(n.now, p.counters)
+			p.flow.Ask(0)
+			p.silent = max(p.silent, n.now-p.lastTurn)
+		}
+		n.gate.Deal(n.now, func(flow *budget.Flow, turn budget.Turn) {
+			for _, p := range n.peers {
+				if p.flow == flow {
+					p.counters.Sent += uint64(min(p.frame, turn.Bytes))
+					p.counters.Segments++
+					p.turns++
+					p.lastTurn = n.now
+					flow.Observe(n.now, p.counters)
+				}
+			}
+			flow.Finish()
+		})
+	}
+}
+
+// The far end hangs up after 4 s of silence.
+func (n *thinNode) checkAlive(t *testing.T) {
+	t.Helper()
+	for i, p := range n.peers {
+		if p.silent > 3*time.Second {
+			t.Errorf("connection %d was silent for %v", i, p.silent)
+		}
+	}
+}
+
+func TestHandshakesSilenceNoConnectionOnTheLeastBudget(t *testing.T) {
+	n := newThinNode(6, leastBudget, leastBudget, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 100})
+	n.run(time.Minute)
+	n.checkAlive(t)
+}
+
+func TestAConnectionThatAcknowledgesRowsStillGetsTurns(t *testing.T) {
+	n := newThinNode(4, leastBudget, 12*leastBudget,
+		&thinPeer{frame: 1400, acks: 25}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400})
+	n.run(time.Minute)
+	n.checkAlive(t)
+}
+
+func TestSmallSegmentsCostTheWayBackLittle(t *testing.T) {
+	const senders, span = 3, time.Minute
+	n := newThinNode(senders, 12*leastBudget, leastBudget, &thinPeer{frame: 30}, &thinPeer{frame: 30}, &thinPeer{frame: 30}, &thinPeer{frame: 30})
+	n.run(span)
+	n.checkAlive(t)
+	segments := 0
+	for _, p := range n.peers {
+		segments += senders * p.turns
+	}
+	if part := 8 * float64(segments*header) / span.Seconds() / leastBudget; part > 0.15 {
+		t.Errorf("acknowledging them takes %.2f of the way back", part)
+	}
+}
+
+func TestABudgetThatCannotKeepItsConnectionsAliveIsRefused(t *testing.T) {
+	if err := budget.Check(leastBudget, 6, 3, 0); err != nil {
+		t.Errorf("six relays: %v", err)
+	}
+	if err := budget.Check(leastBudget, 12, 3, 0); err == nil || !strings.Contains(err.Error(), "at least 200kbps") {
+		t.Errorf("twelve relays: %v", err)
+	}
+}
+
+func TestCallersWithoutAConnectionAreChargedFor(t *testing.T) {
+	sent := func(callers int) float64 {
+		p := &thinPeer{frame: 1400}
+		n := newThinNode(1, leastBudget, leastBudget, p)
+		n.gate.SetCallers(0, map[string]int{"far": callers})
+		p.flow.Accept(0)
+		n.run(time.Minute)
+		return float64(int(p.counters.Sent)+p.turns*header) / time.Minute.Seconds()
+	}
+	if lost := sent(1) - sent(11); lost < 1300 || lost > 1500 {
+		t.Errorf("ten callers that cannot connect cost %.0f bytes a second", lost)
+	}
+}
