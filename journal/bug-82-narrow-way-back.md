@@ -22,6 +22,6 @@
 Only the audit's scenario exercises the receive buffer.
 
 **Cost.** On so thin a way back the sender does not learn which rows are read. The link out carried 55 to 60% of its budget in the scenario, and not all of it.
-Connections whose buffer was cut are opened again when the way back is widened.
+Before Linux 5.14, connections whose buffer was cut are opened again when the way back is widened.
 
 **Tried first.** Each of these alone left the scenario failing. The first cause was found last, since the reports were taken for those that an importer sends.

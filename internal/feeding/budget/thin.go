@@ -105,7 +105,7 @@ func (f *Flow) ReceiveBuffer() int {
 		roundTrip   = 100 * time.Millisecond // for which the buffer must not limit the link
 		usualBuffer = 128 << 10
 	)
-	bytes := intake * f.link.budget / 8 * roundTrip.Seconds()
+	bytes := Intake * f.link.budget / 8 * roundTrip.Seconds()
 	if f.gate.reverse[f.site] < lopsided*f.link.budget || bytes >= usualBuffer {
 		return 0
 	}

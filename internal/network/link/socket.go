@@ -123,13 +123,13 @@ func (s *socket) watch() {
 	})
 }
 
-// resizeBuffer sets the kernel's receive buffer. Once that has been set, only a new connection is sized by the kernel again.
+// resizeBuffer sets the kernel's receive buffer, or with zero leaves its size to the kernel again.
 func (s *socket) resizeBuffer(bytes int) {
-	if bytes == 0 {
+	if bytes > 0 {
+		_ = s.conn.SetReadBuffer(bytes) // without it the connection is only slower to answer
+	} else if !releaseBuffer(s.conn) {
 		s.fail(errors.New("the link's budgets have changed, and it needs a larger buffer"))
-		return
 	}
-	_ = s.conn.SetReadBuffer(bytes) // without it the connection is only slower to answer
 }
 
 // interrupt ends reads and writes in progress. The descriptor stays open until

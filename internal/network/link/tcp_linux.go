@@ -38,6 +38,13 @@ func tuneForDistance(conn *net.TCPConn) {
 	})
 }
 
+// releaseBuffer has the kernel size the receive buffer again, from its usual start. Before Linux 5.14 that fails.
+func releaseBuffer(conn *net.TCPConn) bool {
+	return conn.SetReadBuffer(batch) == nil && control(conn, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+	})
+}
+
 // kernelCounters reads TCP_INFO. Some sandboxes answer it without counting anything.
 // A count of segments has 32 bits and wraps, so by itself its zero does not show that.
 func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {

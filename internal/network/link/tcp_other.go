@@ -15,3 +15,5 @@ func limitUnsent(*net.TCPConn) {}
 func tuneForDistance(*net.TCPConn) {}
 
 func kernelCounters(*net.TCPConn) (budget.Counters, bool) { return budget.Counters{}, false }
+
+func releaseBuffer(*net.TCPConn) bool { return false }
