@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -27,10 +28,13 @@ func TestRelaysMakeRoomForOneThatTheirFileDoesNotList(t *testing.T) {
 
 	awaitShares := func(relays []*local.Process) {
 		c.await(func() error {
+			// The two that import have a lease on half of the link each. The rest is divided among all who may be sending.
+			due, total := (1-loan.Kept)/2+loan.Kept/float64(len(relays)), 0.0
 			for _, relay := range relays {
 				part := c.metric(relay, `freshet_link_share_bytes_per_second{to="training"}`) * 8 / float64(plan.Budget)
-				if even := 1 / float64(len(relays)); part > even || part < 0.9*even {
-					return fmt.Errorf("%s may spend %.3f of the link, as one of %d", relay.Name, part, len(relays))
+				total += part
+				if part <= 0 || total > 1 || relay != added && (part > due || part < 0.9*due) {
+					return fmt.Errorf("%s may spend %.3f of the link, as one of %d, which makes %.3f", relay.Name, part, len(relays), total)
 				}
 			}
 			return nil
