@@ -19,5 +19,5 @@ With only these, connections lasted, but a partition could still stand still. Th
 **Tests.** `TestHandshakesSilenceNoConnectionOnTheLeastBudget`, `TestSmallSegmentsCostTheWayBackLittle`, `TestAFileIsRefusedIfABudgetIsTooThinForItsNodes`,
 and with real processes `TestRelaysGetTheirConnectionsBackOnTheLeastBudget`. The audit's `thin --seed 4242` failed before, and passes.
 
-**Cost.** Some files that were accepted are refused: twelve relays need 200 kbit/s to the origin, and 48 need about 15 Mbit/s from it.
+**Cost.** Some files that were accepted are refused: twelve relays need 200 kbit/s to the origin, and 48 need about 3 Mbit/s from it.
 Under about 100 kbit/s for each sender, less of a link can be lent to those that have work, and pings are up to a second apart.

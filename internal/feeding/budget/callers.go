@@ -12,6 +12,10 @@ const (
 	unansweredRate = 140
 	// mostUnanswered is the part of a share that this charge may take, so that a caller can always be greeted.
 	mostUnanswered = 0.75
+
+	// callersFloor pays for the 48 relays of the documented region. A sender has it, if that is at most callersFloorPart of an equal share.
+	callersFloor     = 48 * unansweredRate / mostUnanswered
+	callersFloorPart = 1.0 / 12
 )
 
 // SetCallers says how many nodes of each other site keep this one dialled.

@@ -53,6 +53,6 @@ func (s Share) of(budget float64) float64 {
 	senders := float64(s.Senders)
 	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
 	floor := min(max(usable*min(floorPart, allFloorsPart/senders), floorRate), usable/senders/4)
-	floor = max(floor, min(leastFloor, usable/senders))
+	floor = max(floor, min(leastFloor, usable/senders), min(callersFloor, usable/senders*callersFloorPart))
 	return floor + min(max(s.Kept+s.Fraction, 0), 1)*(usable-senders*floor)
 }

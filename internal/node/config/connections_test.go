@@ -17,7 +17,7 @@ func TestAFileIsRefusedIfABudgetIsTooThinForItsNodes(t *testing.T) {
 		{6, "100kbps", "1Mbps", "1Mbps", ""},
 		{24, "1Mbps", "1Gbps", "1Gbps", "1Mbps from origin to eu is too little"},
 		{24, "1Gbps", "1Gbps", "1Mbps", "an egress of 1Mbps is too little"},
-		{24, "20Mbps", "2Mbps", "20Mbps", ""},
+		{24, "3Mbps", "2Mbps", "3Mbps", ""},
 	} {
 		var relays []string
 		for i := range 2 * c.shards {
