@@ -12,3 +12,5 @@ The disk returned, and its delete was merged over that publish. An import of a s
 **Cost.** After an override each row of a rounded table crosses the links once more when it is next published, even if its bytes are the same. That was not measured.
 
 **Found by** the audit.
+
+**What failed.** At first the doubt passed over rows that an earlier rescue had brought back. A reader of the fix noticed that.

@@ -170,7 +170,7 @@ func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salva
 		judgement.Verdict = Same
 		judgement.ChangedBack = changed <= deposedUpTo(rows.History, fork) &&
 			(wasWrittenAfter(salvaged.Version, fork) || salvaged.Deleted() && salvaged.Version > fork)
-	case value != nil && exact && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
+	case value != nil && (exact || c.cameFromRescue(changed)) && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict = Lost

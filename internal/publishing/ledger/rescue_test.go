@@ -59,6 +59,10 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		entry, err := changeOfRow(after, id, 1)
 		f.mustApply(WithFlags(entry, SkipUnchanged), err)
 	}
+	writeRescuedBytes := func(f fixture) {
+		entry, err := changeOfRow(after, id, 5)
+		f.mustApply(WithFlags(entry, SkipUnchanged), err)
+	}
 	leaveAlone := func(table row.Table, rows int) func(fixture) {
 		b := batch.Batch{Table: table, Values: make([]byte, 4*rows)}
 		for i := range uint64(rows) {
@@ -96,6 +100,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		"deleted since, and the tombstone is gone":       {since: steps{write(after, id, 0), dropTombstones}, want: Doubtful},
 		"given its own bytes after an override":          {shared: steps{write(noon, id, 1)}, since: steps{override, reload, writeSameBytes}, want: Superseded},
 		"perhaps given its own bytes since":              {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, leaveAlone(table, maxLeftAlone), reload}, want: Doubtful},
+		"rescued, and perhaps given its own bytes since": {shared: steps{rescue}, since: steps{writeRescuedBytes, leaveAlone(table, maxLeftAlone)}, want: Doubtful},
 		"given its own bytes since":                      {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Superseded},
 		"other rows were given their own bytes":          {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(table, 10), reload}, want: Lost},
 		"many of another table were":                     {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(otherTable, maxLeftAlone+1), reload}, want: Lost},
