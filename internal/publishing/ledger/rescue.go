@@ -152,6 +152,10 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		}
 		judgements[n] = l.currentChanges().judge(rows, table, alone, r, forks[i])
 		held.RUnlock()
+		// A new cluster's versions are all later, though its rows may be from an older export.
+		if from.Highest == 0 && judgements[n].Verdict == Superseded {
+			judgements[n].Verdict = Doubtful
+		}
 		if held.Damaged() {
 			return nil, false
 		}

@@ -180,3 +180,12 @@ func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
 	}
 	f.expect(2, uint64(newer))
 }
+
+func TestANewClustersRowsSupersedeNoSalvageOfTheOldOne(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(changeOfRow(noon.Add(time.Hour), 1, 1))
+	salvaged := row.Row{Key: table.Key(1), Version: row.Version(0).Next(noon), Value: []byte{9, 0, 0, 0}}
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, history.Position{}); !ok || got[0].Verdict != Doubtful {
+		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	}
+}
