@@ -56,7 +56,7 @@ func (out *Outbound) announce(now time.Duration, message *wire.Message) {
 	if position.Term() == out.announced {
 		return
 	}
-	message.Position = encodePosition(position.Since(min(out.receiverHighest, position.Highest)))
+	message.Position = encodePosition(position.For(min(out.receiverHighest, position.Highest)))
 	message.Position.Current = out.copy.isCurrent(now)
 	if !overtakes(message) {
 		out.announced = position.Term()

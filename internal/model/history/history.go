@@ -96,6 +96,20 @@ func (p Position) Since(version row.Version) Position {
 	return p
 }
 
+// termsAcrossAnOverride is how far back a copy's fork with an overridden log is looked for.
+const termsAcrossAnOverride = 16
+
+// For is Since, for a copy that will join the terms to its own. If an override has come since that copy's
+// highest version, it may be on a lost log, and only earlier terms can show where the two meet.
+func (p Position) For(highest row.Version) Position {
+	kept := len(p.Since(highest).Terms)
+	if highest < p.Restamped {
+		kept = min(kept+termsAcrossAnOverride, len(p.Terms))
+	}
+	p.Terms = p.Terms[len(p.Terms)-kept:]
+	return p
+}
+
 // MayFeed reports whether a copy at p may feed, vouch for and audit another. It may unless they are
 // known to have followed different logs, or p has forgotten the other's term. Even then it may if an override has put all of p's rows above the other's.
 func (p Position) MayFeed(receiver Position) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -171,6 +172,26 @@ func TestALossIsSeenHoweverManyTermsHavePassed(t *testing.T) {
 				t.Errorf("after an audit, the relay went back from version %d to %d", lost, got.Version)
 			}
 		})
+	}
+}
+
+// If the same backup is restored again, a salvage of the region is judged from there.
+func TestARegionThatFollowsAnOverrideRemembersWhatItSharesWithTheBackup(t *testing.T) {
+	s := newLeaderAndRelay(t)
+	s.connect()
+	s.elect()
+	version := row.Version(s.publish(1, 1))
+	backup, backedUp := slices.Clone(s.log), s.ledger.history.At(version)
+	s.run(5 * time.Second)
+	s.publish(1, 2)
+	s.run(5 * time.Second)
+
+	s.startOn(backup)
+	overridden := row.Version(s.commit(OverrideEntry(noon.Add(s.now), 7, 0)))
+	s.connect()
+	s.run(siteBound)
+	if got := s.relay.Copy(0).Position(); got.Highest != overridden || history.LastShared(got, backedUp) != version {
+		t.Errorf("the relay is at %+v, and the backup at %+v", got, backedUp)
 	}
 }
 
