@@ -242,3 +242,21 @@ func TestADeleteThatOnlyARegionHasOutlivesARestore(t *testing.T) {
 		t.Errorf("%d deleted rows are back", back)
 	}
 }
+
+// Group 0 has lost all three members. The other two nodes have rows of other groups that no region has been sent.
+func TestTheOtherGroupsRowsOutliveTheLossOfOneGroup(t *testing.T) {
+	if knownbug.StillFails(t, "only the aside-. and outvoted-. folders inside can be salvaged") {
+		return
+	}
+	plan := smallest()
+	plan.Origins = 5
+	c := start(t, plan)
+	c.stopAll(c.Relays["europe"]...)
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+	c.stopAll(c.Origins...)
+	snapshot := t.TempDir()
+	output, err := c.salvageLossCommand(snapshot, []string{c.Origins[3].Data, c.Origins[4].Data}, "--partial").CombinedOutput()
+	if err != nil || c.salvageLossRows(snapshot, "users") == 0 {
+		t.Errorf("no row was salvaged: %v: %s", err, output)
+	}
+}

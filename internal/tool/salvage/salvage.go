@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -20,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
@@ -107,6 +109,13 @@ func (f *Folders) add(folder disk.FS) error {
 	}
 	f.locks = append(f.locks, lock)
 
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, wal.SegmentPrefix) }) {
+		return errors.New("it is an origin node's, of which only the aside-* and outvoted-* folders inside can be salvaged: keep it")
+	}
 	id, err := disk.ReadClusterID(folder)
 	switch {
 	case err != nil:
