@@ -14,6 +14,7 @@ Each time hosts served a value that nobody had published. In the first case it h
 | the client's batch, the leader's entry | `Rows.checksum`, made in Go and Python, and again for each part by a node that splits a `Publish` | `DATA_LOSS`. The client sends the part again, or fails it if its own copy is damaged. |
 | the leader's entry, each member's ledger | a [seal](../internal/publishing/group/seal.go) on every entry, whatever its kind | It is sent again, or the member reloads. A node that was about to log it stops. |
 | the ledger or a decoded block, the store | `row.Sum`, checked after the store has made its own, under the same lock | The copy is damaged, and repaired. |
+| a row that was vouched for, in a refill or after an override, the store | `row.Sum` (`TestABitThatFlipsInARowThatWasVouchedForIsNotStored`) | The row is fetched as if it were missing. |
 | the store, a block or a dense layer | each row is held to the store again after it has been coded | The same. |
 
 A dense layer's checksum now covers its table, key and version too.
@@ -37,7 +38,7 @@ Old and new took turns three times on a busy machine, with rows of 256 bytes, so
 
 **What we tried first** was to keep the seal in the log and in the entry on the wire. An older member would have skipped such entries without a word, in a rolling upgrade or after a rollback.
 
-**Still unchecked:** a batch until `Submit` has rounded and split it; a publish's stamp and importances until the entry is sealed; rows that a relay takes over from a host in a refill,
-or restamps after an override, during that one copy; the rows of a rescue inside the leader; and an answer on its way back to a client.
+**Still unchecked:** a batch until `Submit` has rounded and split it; a publish's stamp and importances until the entry is sealed;
+the rows of a rescue inside the leader; and an answer on its way back to a client.
 
 **Found by** the review that made the list of known bugs.

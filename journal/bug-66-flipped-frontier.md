@@ -16,15 +16,17 @@ Its host then said "not found" for 256 rows that had been published five minutes
 | a mark | kept twice | it proves nothing, is not passed on, and goes when the next is added |
 | a floor in the heap, in a spilled batch or of a logged block | kept twice | the lower counts |
 | the count of rows at a floor; a waiting row's floor and counter | kept twice; a parity bit | the feed promises nothing until the next tick has counted its floors again |
+| the frontier that a receiver claimed | kept twice | the lower counts |
+| a session's record of its sender's horizon and last override | one parity word | the session ends |
 | `Start`, `Progress` and `Gone` on their way | 32 bits of checksum | the session ends |
 
 **Tests.** `TestABitThatFlipsInAFrontierLosesNoRow`, which failed before. `TestAFlippedMarkProvesNothing`, `TestAFlippedFloorLetsNoFrontierPassARow`,
-`TestAProgressThatFlipsOnItsWayMovesNoFrontier`, `TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn` and `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers`.
+`TestAProgressThatFlipsOnItsWayMovesNoFrontier`, `TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn`, `TestAFlippedClaimOfAReceiverLosesNoChange`, `TestASessionWhoseSendersHorizonHasFlippedEnds` and `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers`.
 
 **Cost,** by arithmetic. 5 bytes for each of those messages, and none for a row. 16 bytes of memory for each mark, about 20 for each distinct floor, and 8 for each 256 spilled slots.
 Counting floors again is one pass over a backlog under the copy's lock, and happens only after a flip.
 
-**Still unchecked** are the rest of a feed's belief (which rows wait or are spilled, the version that the receiver holds, the frontier that it claimed),
-a session's record of its sender's horizon, and the times of pings, from which marks are counted back.
+**Still unchecked** are the rest of a feed's belief (which rows wait or are spilled, and the version that the receiver holds),
+and the times of pings, from which marks are counted back. One of those can make a mark look no newer than its arrival.
 
 **Found by** the review that made the list of known bugs.

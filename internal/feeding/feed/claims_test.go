@@ -73,3 +73,26 @@ func TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers(t *testing.T) 
 		t.Errorf("after a step the frontier is %d, and not 100", f.Frontier())
 	}
 }
+
+func TestAFlippedClaimOfAReceiverLosesNoChange(t *testing.T) {
+	p := newDeltaPair(t)
+	p.feed.Open(0, &wire.Subscribe{})
+	p.feed.claimed[0] ^= 1 << 40
+	p.from.Merge(p.from.Rows.Table(deltaTable), row.Row{Key: 1, Version: 5}, Arrival{})
+	p.from.Rows.Advance(5)
+	if got := p.feed.Frontier(); got >= 5 {
+		t.Errorf("the frontier is %d, and the change at 5 has not been sent", got)
+	}
+}
+
+func TestASessionWhoseSendersHorizonHasFlippedEnds(t *testing.T) {
+	to := newDeltaPair(t).to
+	receiver, _ := to.Subscribe()
+	if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{Frontier: 9, Horizon: 8}}}); err != nil {
+		t.Fatal(err)
+	}
+	receiver.horizon ^= 8
+	if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Progress{Progress: &wire.Progress{Advance: 9}}}); err == nil {
+		t.Errorf("the copy has frontier %d and horizon %d, though it may lack tombstones up to 8", to.Rows.Frontier, to.Rows.Horizon)
+	}
+}

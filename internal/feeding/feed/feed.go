@@ -42,7 +42,8 @@ type Feed struct {
 	ahead map[rowName]row.Version
 	// claimed is the frontier with which the receiver last subscribed. No comparison looks
 	// below it, so until ours has reached it, we do not know the receiver's older rows.
-	claimed row.Version
+	// It is kept twice, since changes at or below it are not recorded.
+	claimed frontier.Floor
 	// unknownKeysUpTo is the newest version at which the receiver may have a row that we did not have yet.
 	// Until our frontier reaches it, a prefix that names one row here might name two there.
 	unknownKeysUpTo row.Version

@@ -77,3 +77,23 @@ func TestADenseLayersChecksumCoversItsKeyAndVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestABitThatFlipsInARowThatWasVouchedForIsNotStored(t *testing.T) {
+	for name, flip := range map[string]func(*row.Row){
+		"control": func(*row.Row) {},
+		"value":   func(r *row.Row) { r.Value[1] ^= 0x40 },
+		"version": func(r *row.Row) { r.Version ^= 1 },
+		"key":     func(r *row.Row) { r.Key ^= 1 << 40 },
+	} {
+		p := newDeltaPair(t)
+		fetched, key := p.from.Rows.Table(deltaTable), deltaTable.Key(7)
+		p.from.Merge(fetched, row.Row{Key: key, Version: 3, Value: make([]byte, deltaTable.Width())}, Arrival{})
+		receiver, _ := p.to.Subscribe()
+		vouched := p.from.Rows.Get(fetched, key)
+		flip(&vouched)
+		receiver.FetchedRows(p.from, 0, new(int), func(func(*Receiver) bool) {}).Accept(deltaTable, vouched)
+		if stored, _, _ := p.to.Rows.Size(); (stored == 1) != (name == "control") {
+			t.Errorf("%s: %d rows were stored", name, stored)
+		}
+	}
+}

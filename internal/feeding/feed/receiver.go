@@ -34,8 +34,8 @@ type Receiver struct {
 	state     State
 	// tables is how many tables the subscription named.
 	tables int
-	// horizon and restamped are the sender's, when the session began.
-	horizon, restamped row.Version
+	// horizon and restamped are the sender's, when the session began. parity is their XOR, unless a bit has flipped.
+	horizon, restamped, parity row.Version
 	// promised is the end of the last span; applied counts messages as Sender.sent does.
 	promised row.Version
 	applied  uint64
@@ -89,7 +89,7 @@ func (r *Receiver) ConflictsWith(other *Receiver) bool {
 
 // Handle applies a message from the sender, and returns the reply, if any.
 func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differences, error) {
-	if !claimsIntact(message) {
+	if !claimsIntact(message) || r.horizon^r.restamped != r.parity {
 		return nil, errDamagedClaim
 	}
 	if start := message.GetStart(); start != nil || r.state == Opening {
@@ -134,6 +134,7 @@ func (r *Receiver) start(start *wire.Start) error {
 	r.SenderUnverified = start.Unverified
 	r.SenderFrontier, r.horizon = row.Version(start.Frontier), row.Version(start.Horizon)
 	r.telling, r.restamped, r.SenderTables = start.WantsHistory, row.Version(start.Restamped), start.Sizes
+	r.parity = row.Version(start.Horizon ^ start.Restamped)
 	r.senderHas = make(map[row.Table]bool, len(start.Sizes))
 	for _, size := range start.Sizes {
 		r.senderHas[row.Table(size.Table)] = true

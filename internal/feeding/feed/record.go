@@ -42,7 +42,7 @@ func (f *Feed) record(c *change) {
 	if isAhead && ahead <= c.new.Version {
 		delete(f.ahead, name)
 	}
-	if f == c.From || max(ahead, f.claimed) >= c.new.Version {
+	if f == c.From || max(ahead, f.claimed.Version()) >= c.new.Version {
 		f.forget(c.ref)
 		return
 	}
@@ -78,12 +78,12 @@ func (f *Feed) firstLack(c *change, ahead row.Version) lack {
 		ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
 		bytes: uint32(rawBytes(c.new)),
 	}
-	switch {
+	switch claimed := f.claimed.Version(); {
 	case ahead != 0:
 		entry.held = ahead
-	case max(entry.floor, entry.held) < f.claimed, entry.held == f.partition.restampedTo && entry.floor < f.claimed:
+	case max(entry.floor, entry.held) < claimed, entry.held == f.partition.restampedTo && entry.floor < claimed:
 		// The second is a row that was restamped in place. Its version says nothing of what the receiver has.
-		entry.floor, entry.held = f.claimed, f.claimed // as in believe
+		entry.floor, entry.held = claimed, claimed // as in believe
 	default:
 		entry.base = f.shareBase(c)
 	}

@@ -75,7 +75,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
 	wasDated := f.LackedSince() != frontier.Never
 	f.ahead, f.hints = nil, hintsOf(now, request)
-	f.claimed, f.unknownKeysUpTo = theirs, max(f.unknownKeysUpTo, theirs)
+	f.claimed, f.unknownKeysUpTo = frontier.NewFloor(theirs), max(f.unknownKeysUpTo, theirs)
 	f.catchUp(theirs)
 	f.requeue(now, wasDated)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}

@@ -6,6 +6,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/vouch"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // A session may begin with checks (package vouch), ahead of its opening comparison. It does if the
@@ -92,9 +93,12 @@ func (r *Receiver) RestampedRows() vouch.Candidates {
 	p := r.partition
 	return vouch.Candidates{Rows: p.Rows, Restamped: r.restamped, Own: true, Accept: func(id row.Table, restamped row.Row) {
 		table := p.Rows.Table(id)
-		if slot, present := table.Find(restamped.Key); present {
+		sum, intact := r.sumVouched(p.Rows, id, restamped)
+		if slot, present := table.Find(restamped.Key); present && intact {
+			ceiling := p.Rows.Ceiling()
 			p.set(table, slot, restamped)
 			p.restampedTo = max(p.restampedTo, restamped.Version)
+			p.Rows.CheckArrived(table, []row.Row{restamped}, []row.Sum{sum}, ceiling)
 		}
 	}}
 }
@@ -114,6 +118,22 @@ func (r *Receiver) FetchedRows(fetched *Partition, above row.Version, accepted *
 				return
 			}
 		}
-		p.Merge(p.Rows.Table(id), published, Arrival{Born: p.Timeline.AsOf(p.Rows.Frontier)})
+		if sum, intact := r.sumVouched(fetched.Rows, id, published); intact {
+			p.Merge(p.Rows.Table(id), published, Arrival{Born: p.Timeline.AsOf(p.Rows.Frontier), Sum: sum})
+		}
 	}}
+}
+
+// sumVouched makes the checksum under which a row that was vouched for goes into the store, and then holds
+// the row to the set that it came from. One that is not intact must be left for the comparison to find.
+func (r *Receiver) sumVouched(from *rowset.Set, id row.Table, vouched row.Row) (sum row.Sum, intact bool) {
+	sum = vouched.Sum(id)
+	table := from.Table(id)
+	slot, present := table.Find(vouched.Key)
+	if !present {
+		return sum, false
+	}
+	stored := from.Read(table, slot)
+	stored.Version = max(stored.Version, r.restamped)
+	return sum, stored.Sum(id) == sum && table.Intact(slot)
 }
