@@ -22,6 +22,15 @@ After a failed check the copy is damaged, as for a row. A relay or host builds t
 New are `TestNoFlippedBitOfAnIndexHidesARow`, which tries every bit, `TestChangesBesideAFlippedEntryHideNoRow`, `TestNoFlippedBitOfASegmentHidesARow` and `TestARowWhoseSlotIsHandedOutAgainIsNotSimplyGone`.
 
 **Cost.** No memory for a row, and 24 bytes for a segment. One table can have 2^31 rows in a partition, down from 2^32.
-A rebuild reads every row of one table under the partition's lock, which a flipped key now causes too.
+A rebuild reads every row of one table under the partition's lock, which a flipped key now causes too. Nothing changes on the wire.
+Old and new took turns three times on two cores of a busy machine, with rows of 256 bytes.
+
+| ns for each row | before | after |
+|---|---|---|
+| `BenchmarkLookup`, 10,000 rows, prefetched | 126, 105, 116 | 142, 132, 153 |
+| `BenchmarkScan` | 87, 100, 104 | 124, 121, 143 |
+| `BenchmarkFill/random`, the store's part of publishing a new row | 557, 597, 528 | 550, 643, 717 |
+| `BenchmarkReceive/exact` | 868, 862, 880 | 902, 1,013, 943 |
+| `BenchmarkReceive/raw` | 367, 358, 400 | 375, 387, 377 |
 
 **Not built:** mending only the flipped entry. By the time that it is noticed, writes may have inserted the hidden row again, or moved its neighbours.

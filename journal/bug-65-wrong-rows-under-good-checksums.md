@@ -19,7 +19,12 @@ A host served it after a restart. With three origin members forged differently, 
 `TestMembersThatDifferAnswerNoReadUntilTheRowIsPublishedAgain` and the scenario [`wrong_row_on_disk`](../internal/feeding/scenarios/testdata/wrong_row_on_disk.txt).
 `TestVerifyMendsAHostThatSilentlyDiverged` forged a checkpoint, and required that the wrong value be served. It now forges the row and its checksum in a running host, and asks the same of `verify`.
 
-**Cost.**
+**Cost.** Old and new took turns three times, with 100 MB of rows and the whole cluster on two cores.
+
+| seconds | before | after |
+|---|---|---|
+| a host, from its start after a clean stop to its first answer | 0.59, 0.67, 0.69 | 0.76, 0.90, 0.69 |
+| all three origin nodes, from their start after a crash to the first read | 2.3, 2.2, 2.3 | 3.4, 3.3, 4.7 |
 
 - A restart from disk takes one more pass over the rows at both ends.
 - If the values agree, about 10 bytes cross for each 512 rows, and nothing more for a row on the wire. A waiting row whose base the origin has not kept cannot be checked, so it is sent at once, out of its turn.
