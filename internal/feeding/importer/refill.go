@@ -54,9 +54,17 @@ const (
 // refilling is what a copy remembers of refills, from one import session to the next.
 type refilling struct {
 	refillStage refillStage
+	// offers outlives the hosts' sessions. The import's Start ends those if it has news of a dropped table, just before the first fetch.
+	offers []offer
 	// refused is some of the rows that a refill did not accept. All had arrived by fetchedAt.
 	refused   []refusedRow
 	fetchedAt time.Duration
+}
+
+// offer is the frontier that a host claimed when it last subscribed.
+type offer struct {
+	host     *replica.Peer
+	frontier row.Version
 }
 
 // refill is the hosts that one import session has turned to. It is a replica.Refill.
@@ -96,12 +104,30 @@ func (c *relayCopy) hostToRefillFrom(tried []string) *replica.Peer {
 		}
 		best = max(best, in.Receiver.SenderFrontier)
 	}
-	for _, out := range c.Outbound {
-		if out.Peer.Remote.Role == replica.Host && out.Claimed > best && !slices.Contains(tried, out.Peer.Remote.Name) {
-			return out.Peer
+	c.noteOffers()
+	for _, offer := range c.offers {
+		if offer.frontier > best && !slices.Contains(tried, offer.host.Remote.Name) {
+			return offer.host
 		}
 	}
 	return nil
+}
+
+// noteOffers keeps one offer for each host that is still connected.
+func (c *relayCopy) noteOffers() {
+	var offers []offer
+	subscribed := map[*replica.Peer]bool{}
+	for _, out := range c.Outbound {
+		if out.Peer.Remote.Role == replica.Host {
+			offers, subscribed[out.Peer] = append(offers, offer{out.Peer, out.Claimed}), true
+		}
+	}
+	for _, earlier := range c.offers {
+		if !subscribed[earlier.host] && !earlier.host.Closed() {
+			offers = append(offers, earlier)
+		}
+	}
+	c.offers = offers
 }
 
 // wantsRefill reports whether an import should begin with a refill. Once it has said so
@@ -203,7 +229,8 @@ func (c *relayCopy) surplus(f *fetch, importer *feed.Receiver) int64 {
 // take applies a host's message, within the limits that the import's sender has set by its own size.
 func (f *fetch) take(context feed.Context, message *wire.Message, importer *feed.Receiver) error {
 	if start := message.GetStart(); start != nil {
-		start.Drops = nil
+		// A host's drops are not believed. The checksum covered them, and a fetch needs none: the sender vouches for each row.
+		start.Drops, start.Checksum = nil, 0
 	}
 	named := max(message.GetRows().GetTable(), message.GetPiece().GetTable(), message.GetGone().GetTable())
 	if named != 0 && !importer.SenderHas(row.Table(named)) {
@@ -295,7 +322,7 @@ func (r *refill) Continue(now time.Duration) (more bool) {
 	if !enough && r.beginFetch(now) {
 		return true
 	}
-	c.refillStage = refillOver
+	c.refillStage, c.offers = refillOver, nil
 	return false
 }
 
