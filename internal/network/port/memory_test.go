@@ -159,6 +159,14 @@ func TestAllThatIsHeldForACallerIsBounded(t *testing.T) {
 			}
 			h.send(h.open(grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName), framed(request), false)
 		}},
+		"unread rows, after malformed headers with the highest id": {0, 100, func(h *hoarder) {
+			if h.stream == 0 {
+				h.stream = 1<<31 - 2
+				h.open(read, hpack.HeaderField{Name: "UPPER", Value: "x"})
+				h.stream = 0
+			}
+			h.send(h.open(read), framed(&freshetv1.ReadRequest{Ids: make([]uint64, 1000)}), true)
+		}},
 		"unread errors": {0, 2000, func(h *hoarder) {
 			h.send(h.open(read), framed(&freshetv1.ReadRequest{Table: strings.Repeat("é", 25_000)}), true)
 		}},

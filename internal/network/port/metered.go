@@ -100,6 +100,9 @@ func (m *metered) frameCame(f frame) {
 		m.opened++
 		m.broken = m.broken || m.stranger && m.opened > strangerCalls
 		m.latest = m.open(f.stream)
+	case f.kind == headersFrame:
+		// No client sends trailers. gRPC may yet take this for a new call, if it threw out a malformed one with a higher id.
+		m.broken = true
 	case f.kind == resetFrame && account != nil && account.resetBefore == 0:
 		account.resetBefore, account.call = m.latest.id+1, nil
 		account.set(&account.status, max(account.status.bytes, statusCost))
