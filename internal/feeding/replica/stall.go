@@ -64,7 +64,8 @@ func (out *Outbound) endIfStuck(now time.Duration, sent []*wire.Message) bool {
 	c, progress := out.copy, sent[0].GetProgress()
 	stands := progress != nil && progress.Advance == 0 && row.Version(progress.From) < c.Partition.Rows.Frontier
 	// Top-k holds rows back on purpose, and blocks that are being forwarded do not come this way.
-	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() {
+	// A layer that is ready to go is only waiting for those of other partitions.
+	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() || out.Sender.HasLayer() {
 		out.movedAt = now
 	}
 	if now-out.movedAt <= c.patience() {

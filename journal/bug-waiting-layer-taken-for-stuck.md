@@ -1,0 +1,13 @@
+# A session was ended as stuck while its layer waited its turn
+
+**How it showed.** With six dense layers on a thin link, no other changes and no fault, the origin ended 21 sessions in 200 s. Each had to compare again. No lookup was refused.
+
+**Found by** a tester of the feeds.
+
+**Cause.** The watchdog of [bug 40](bug-40-stranded-session.md) saw only the turns for rows. Since [bug 38](bug-38-layers-and-rows.md), the turns for layers can go to other partitions for longer than its patience.
+
+**Fix.** A session that has a layer ready to send is not stuck.
+
+**Test.** `TestAWaitingLayerEndsNoSession`.
+
+**Cost.** While a partition has a layer waiting, the sender would not notice that its rows had stopped.
