@@ -15,6 +15,10 @@ A long pause that soon follows another now counts for its length.
 
 **Cost.** Three handovers, where a death costs one. After three silences a relay that is well again waits 2 minutes for its work.
 
-**What failed.** In the simulation, a relay on a slow card saw its one busy connection fall silent again and again, and blamed the healthy relay at the far end. A relay that has been found sick now finds nobody sick.
+**What failed.** In the simulation, a relay on a slow card saw its one busy connection fall silent again and again, and blamed the healthy relay at the far end. So did an origin node with a lossy card, in the lab.
+A sender that has been found sick now finds nobody sick, and forgets the silences that it saw meanwhile.
 
 Making every relay that returns wait was rejected unbuilt. The relay would have to remember its own absences, and cannot tell them from its peers'. The sender can, and can refuse it.
+
+**Runs.** Both scenarios passed twice with the fix, with a stalest row of 725 to 881 s, against 622 s with the relay dead. Without it, `relay-keeps-freezing` failed 97,830 rows.
+All those runs had cores that were 87% busy or more, so their figures are void. `relay-keeps-dropping-off` passed once without the fix, at 804 s.

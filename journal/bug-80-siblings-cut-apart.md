@@ -14,3 +14,7 @@ Three tests required the old behaviour. `TestOneOfTwoRelaysThatCannotTalkTakesAl
 `TestHostsDecideBetweenRelaysThatCannotTalk` changed with it. `TestARelayThatCannotSendLendsItsShareAndGetsItBack` now requires even shares at every step until the verdict, and then that they follow the jobs.
 
 **Cost.** The cut used to cost plain hosts nothing. Now the rows that only the losing relay got before the verdict cross the link again, as after any sickness.
+In `siblings-cut-apart.yaml` the stalest row was about 800 s old, on cores that were too busy for the figure to count.
+
+**What failed.** In `sick-relay`, a card that lost 30% of its packets looked like such a cut, and the name gave all the jobs to that very relay. The name now favours no relay that
+some sender has found sick, or that alone loses packets or falls short (`TestANameGivesNoJobsToARelayThatMayBeTheCauseOfTheCut`).

@@ -16,6 +16,9 @@ const tooManyAbsences = 3
 // noteAbsence counts each silence once, however long it lasts.
 func (j *Judge) noteAbsence(now time.Duration, r *record) {
 	r.absences = slices.DeleteFunc(r.absences, func(began time.Duration) bool { return now-began > j.trialLength() })
+	if now < j.excusedUntil {
+		r.absences = nil // the sender itself may have been what fell silent
+	}
 	if r.connection == nil {
 		return
 	}

@@ -56,3 +56,12 @@ func TestOnALossyLinkARelayMustComeAndGoMoreOften(t *testing.T) {
 	c.comeAndGo(1, &c.a)
 	c.expect(1, "a")
 }
+
+func TestSilencesAreNotKeptForWhenASenderIsNoLongerExcused(t *testing.T) {
+	c := newCourt(t)
+	c.run(target)
+	c.judge.Excuse(c.now + 45*time.Second)
+	c.comeAndGo(5, &c.a)
+	c.run(target)
+	c.expect(0)
+}

@@ -11,6 +11,9 @@ import (
 func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 	for _, witness := range j.siblings(r) {
 		evidence, found := regionEvidence(r.connection, witness.connection)
+		if found && evenlyCut(r.connection, witness.connection) && j.mayBeTheCause(now, witness, r) {
+			found = false
+		}
 		if found && j.settled(now, r, witness) && witness.mayAccuse(now, r) && !j.sharedShortageExplains(now, evidence, r, witness) {
 			return evidence, true
 		}
@@ -23,6 +26,20 @@ func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 		}
 	}
 	return Evidence{}, false
+}
+
+// mayBeTheCause reports whether something else tells against one of two siblings that cannot talk.
+// A card that loses packets can look like such a cut. Its relay must not be given all the jobs for the sake of its name.
+func (j *Judge) mayBeTheCause(now time.Duration, r, other *record) bool {
+	foundSick := func(relay *record) bool {
+		return relay.state.verdictInForce() ||
+			slices.Contains(r.connection.Report.Hearsay, relay.name) || slices.Contains(other.connection.Report.Hearsay, relay.name)
+	}
+	// Accusations are left out, since the cut itself makes those.
+	troubled := func(relay *record) bool {
+		return relay.failing.Level() > noticeable || now-relay.lastLoss < j.firstBackoff()
+	}
+	return foundSick(r) || troubled(r) && !troubled(other)
 }
 
 // sharedShortageExplains reports whether an accusation may only mean that both relays are short of CPU.

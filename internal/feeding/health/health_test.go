@@ -261,6 +261,22 @@ func TestANameDoesNotDecideBeforeTheHostsHaveSpoken(t *testing.T) {
 	c.expect(1, "a")
 }
 
+func TestANameGivesNoJobsToARelayThatMayBeTheCauseOfTheCut(t *testing.T) {
+	for name, strike := range map[string]func(*court){
+		"it loses packets":                 func(c *court) { c.a.Reading.Retransmitted = 10 },
+		"another sender has found it sick": func(c *court) { c.b.Report.Hearsay = []string{"a"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCourt(t)
+			c.run(target)
+			strike(c)
+			c.cutApart(0, 0)
+			c.run(10 * target)
+			c.expect(0)
+		})
+	}
+}
+
 func TestLyingHostsAloneMoveNothing(t *testing.T) {
 	c := newCourt(t)
 	c.b.Report.Complaints = []Complaint{{Relay: "a", Hosts: 8000, MostHosts: true}}

@@ -25,9 +25,9 @@ type checkups struct {
 	// relays is the names that policies have passed to WatchRelays since the last checkup.
 	relays map[string]bool
 
-	paused, budgetLowered atomic.Bool
-	process               atomic.Pointer[health.Process]
-	findings              atomic.Pointer[findings]
+	paused, sick, budgetLowered atomic.Bool
+	process                     atomic.Pointer[health.Process]
+	findings                    atomic.Pointer[findings]
 }
 
 // findings is the outcome of a checkup. It is not changed once shared.
@@ -59,6 +59,9 @@ func (n *Node) WatchRelays(names []string) {
 
 // SetPaused says whether the node's process keeps being stopped, which only its driver can tell.
 func (n *Node) SetPaused(paused bool) { n.checkups.paused.Store(paused) }
+
+// SetSick says whether an origin node has found itself sick, and has given up its work. A relay hears that from its senders.
+func (n *Node) SetSick(sick bool) { n.checkups.sick.Store(sick) }
 
 // SetProcess says how well the node's machine lets it run.
 func (n *Node) SetProcess(process health.Process) { n.checkups.process.Store(&process) }
@@ -171,7 +174,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	if h.budgetLowered.Swap(false) {
 		h.judge.Excuse(now + budget.Window + 2*health.Patience(n.options.Target))
 	}
-	if slices.Contains(h.findings.Load().suspected, self) {
+	if h.sick.Load() || slices.Contains(h.findings.Load().suspected, self) {
 		h.judge.Excuse(now + health.Patience(n.options.Target)) // a sick sender sees its own faults in whichever relay it feeds
 	}
 	h.judge.Step(now, all.remoteRelays)

@@ -61,6 +61,7 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	reports := node.FitnessOfOthers(now)
 	own := c.judge.Step(now, vitals, reports)
 	node.SetFitness(own)
+	c.origin.replica.SetSick(own.State == fitness.Sick && vitals.Share == 0)
 	exchange.SetProbing(fitness.ShouldProbe(own, reports))
 	exchange.SetProbed(fitness.RelaysToProbe(own, reports))
 	reports[c.origin.self.Name] = own
