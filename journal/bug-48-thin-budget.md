@@ -17,7 +17,7 @@ Each handshake silenced the relay's other connections, which closed and needed h
 With only these, connections lasted, but a partition could still stand still. That was [bug 82](bug-82-narrow-way-back.md).
 
 **Tests.** `TestHandshakesSilenceNoConnectionOnTheLeastBudget`, `TestSmallSegmentsCostTheWayBackLittle`, `TestAFileIsRefusedIfABudgetIsTooThinForItsNodes`,
-and with real processes `TestRelaysGetTheirConnectionsBackOnTheLeastBudget`. The audit's `thin --seed 4242` failed before, and passes.
+and with real processes `TestRelaysGetTheirConnectionsBackOnTheLeastBudget`. The audit's `thin` and `reshard`, both with `--seed 4242`, now pass.
 
 **Cost.** Some files that were accepted are refused: twelve relays need 200 kbit/s to the origin, and 48 need about 3 Mbit/s from it.
 Under about 100 kbit/s for each sender, less of a link can be lent to those that have work, and pings are up to a second apart.

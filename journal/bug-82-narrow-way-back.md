@@ -1,4 +1,10 @@
-# With a narrow way back, regions never caught up
+# With a narrow way back, a region takes minutes to catch up
+
+**Open.** It is mended in part. In `lopsided --seed 4242` neither region used to recover. With the fixes below one recovers while the faults go on. The other, whose relay restarts last, needed 99 s in one run and 195 s in the next, and the audit allows 120.
+
+**What is left.** A frame cannot be split, and one answer to a comparison may take ten seconds at 300 bytes a second. The sender hears no ping meanwhile, and in the slower run it found both siblings sick by turns.
+We think that each move began the comparisons again. Pings and status reports alone also take two thirds of such a link. `TestOneLargeMessageDoesNotSilenceAThinConnection` shows the long frame.
+To try next: send status reports less often there, cut answers to the connection's rate, and count bytes, not frames, as a sign of life.
 
 **How it showed.** The links had 1.2 Mbit/s to each region, and a twelfth of that back. Four minutes after the last fault both regions still refused, with the links out a quarter full.
 
@@ -24,4 +30,4 @@ Only the audit's scenario exercises the receive buffer.
 **Cost.** On so thin a way back the sender does not learn which rows are read. The link out carried 55 to 60% of its budget in the scenario, and not all of it.
 Before Linux 5.14, connections whose buffer was cut are opened again when the way back is widened.
 
-**Tried first.** Each of these alone left the scenario failing. The first cause was found last, since the reports were taken for those that an importer sends.
+**Tried first.** With only the second, third and fourth of these, neither region recovered. The first cause was found last, since the reports were taken for those that an importer sends.
