@@ -40,5 +40,3 @@ Old and new took turns three times on a busy machine, with rows of 256 bytes, so
 
 **Still unchecked:** a batch until `Submit` has rounded and split it; a publish's stamp and importances until the entry is sealed;
 the rows of a rescue inside the leader; and an answer on its way back to a client.
-
-**Found by** the review that made the list of known bugs.

@@ -28,5 +28,3 @@ Counting floors again is one pass over a backlog under the copy's lock, and happ
 
 **Still unchecked** are the rest of a feed's belief (which rows wait or are spilled, and the version that the receiver holds),
 and the times of pings, from which marks are counted back. One of those can make a mark look no newer than its arrival.
-
-**Found by** the review that made the list of known bugs.

@@ -16,5 +16,3 @@ It now flips the version of an arriving row, and also checks that the row is ser
 **What it does not do.** A copy that does hold such a version under good checksums cannot be told from one that holds lost publishes, and is still refused.
 
 **Cost.** None beyond that of bug 63.
-
-**Found by** the review that made the list of known bugs.
