@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -15,14 +16,25 @@ import (
 
 // The interceptor stands for a bit that flips in a buffer at either end, where TLS does not cover the answer.
 func TestABitThatFlipsInAnAnswerIsNoticed(t *testing.T) {
-	if knownbug.StillFails(t, "was published, and the client returned") {
+	if knownbug.StillFails(t, "was published, and the client returned 01") {
 		return
 	}
 	c := start(t, smallest())
 	published := client.Encode(nil, client.FP32, []float32{1, 2, 3, 4})
 	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: published})
 	c.must(err)
-	c.awaitUsers(c.Hosts[0], []uint64{7})
+	c.await(func() error {
+		host, err := client.DialHost(c.ctx, c.Hosts[0].Address, c.As(trust.Reader))
+		if err != nil {
+			return err
+		}
+		defer host.Close()
+		rows, err := host.Lookup(c.ctx, "users", []uint64{7})
+		if err == nil && !bytes.Equal(rows.Value(0), published) {
+			err = errors.New("the row has not arrived")
+		}
+		return err
+	})
 
 	flip := func(ctx context.Context, method string, request, reply any, to *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		err := call(ctx, method, request, reply, to, options...)
