@@ -114,9 +114,6 @@ func (c cluster) firstRefusalAmong(nodes []*local.Process, length time.Duration)
 
 // docs/security.md: a report of reads "changes only the order of rows". docs/guarantees.md: "A host that lies harms only its own readers".
 func TestAHostsReportsOfReadsStopNoOtherHost(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, trainer := startToBeRobbed(t, "europe")
 	defer c.inBackground(func() error { return trainer.change(c.ctx, 10) })()
 	var flood thiefsFlood
@@ -236,9 +233,6 @@ func TestAHostWritesNoControlCodesToTheOperatorsTerminal(t *testing.T) {
 // docs/security.md: a stolen relay can "lie to its region and those that import through it", and its reports of reads
 // change "only the order of rows, within their deadlines, on the links that lead to that region".
 func TestARelaysReportsOfReadsHoldUpNoPublish(t *testing.T) {
-	if knownbug.StillFails(t, "") {
-		return
-	}
 	c, trainer := startToBeRobbed(t, "europe", "asia")
 	publishes := func() (count int) {
 		ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
@@ -124,5 +127,19 @@ func TestMessagesThatMayBeLostHoldUpNoOthers(t *testing.T) {
 	}
 	if heard.messages[0].GetHurry() == nil {
 		t.Error("the message that a session waits for did not come first")
+	}
+}
+
+func TestAReportOfTooManyReadsEndsTheConnection(t *testing.T) {
+	for rows, allowed := range map[int]bool{tally.MaxReport: true, tally.MaxReport + 1: false} {
+		reads := &wire.Reads{PrefixGaps: make([]uint64, rows), Counts: make([]uint32, rows)}
+		frame, err := proto.Marshal(&wire.Frame{Messages: []*wire.Message{{Body: &wire.Message_Reads{Reads: reads}}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, _ := open(0)
+		if err := c.Receive(0, frame); (err == nil) != allowed {
+			t.Errorf("a report of %d rows: %v", rows, err)
+		}
 	}
 }

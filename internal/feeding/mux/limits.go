@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
@@ -63,6 +64,12 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, frame); err != nil {
 		return err
+	}
+	for _, message := range frame.Messages {
+		reads := message.GetReads()
+		if rows := max(len(reads.GetPrefixGaps()), len(reads.GetCounts())); rows > tally.MaxReport {
+			return fmt.Errorf("a report of reads names %d rows, and the limit is %d", rows, tally.MaxReport)
+		}
 	}
 	partitions, offer := c.options.Partitions, frame.Offer
 	if max(len(offer.GetFeeds()), len(offer.GetHears()), len(offer.GetHops()), len(offer.GetAges())) > partitions {

@@ -28,6 +28,9 @@ type Copy struct {
 	// remoteTurn is held around the lock for the work of sessions with other sites. During a comparison each of those
 	// wants the lock all the time, for milliseconds. So a commit or a lookup waits for one of them, and not for each in turn.
 	remoteTurn sync.Mutex
+	// backlogTurn does the same for sessions inside the site that want turn after turn, as in a first load.
+	// However many hosts ask for all rows, an import or a host that keeps up waits for only one of them.
+	backlogTurn sync.Mutex
 
 	sync.RWMutex
 	Contents

@@ -61,6 +61,8 @@ type Outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
+	// keepsUp says that the last turn left nothing to send. Only Take uses it.
+	keepsUp bool
 	// movedAt is when the session was last seen to get somewhere; see stall.go.
 	movedAt time.Duration
 	announcing
@@ -273,6 +275,10 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		return longer
 	}
 	c := out.copy
+	if out.Peer.Local() && !out.keepsUp {
+		c.backlogTurn.Lock()
+		defer c.backlogTurn.Unlock()
+	}
 	c.lockFor(out.Peer)
 	defer c.unlockFor(out.Peer)
 	if out.Sender == nil {
@@ -317,6 +323,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing())
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()
+	out.keepsUp = !more
 	out.requestTurns(more)
 	return messages
 }

@@ -69,12 +69,19 @@ type Peer struct {
 // order and not overlap. Partitions are independent of each other, and a frame's header may come early.
 type Dispatcher interface {
 	Dispatch(p partition.ID, handle func(*coding.Decoder))
+	// DispatchRequest is Dispatch for a message with which a receiver can cause much work under the partition's lock.
+	// It may hold the message back, to bound that work. It may drop one if mayDrop is set, or the connection has failed.
+	DispatchRequest(p partition.ID, mayDrop bool, handle func(*coding.Decoder))
 }
 
 // inPlace handles each message before Receive returns.
 type inPlace struct{ decoder coding.Decoder }
 
 func (d *inPlace) Dispatch(_ partition.ID, handle func(*coding.Decoder)) { handle(&d.decoder) }
+
+func (d *inPlace) DispatchRequest(p partition.ID, _ bool, handle func(*coding.Decoder)) {
+	d.Dispatch(p, handle)
+}
 
 // SetDispatcher comes before the first Receive. Without it, each message is handled before Receive returns.
 func (p *Peer) SetDispatcher(dispatcher Dispatcher) { p.dispatcher = dispatcher }
@@ -238,7 +245,7 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 	}
 	for _, message := range frame.Messages {
 		if c := p.node.Copy(partition.ID(message.Partition)); c != nil {
-			p.dispatcher.Dispatch(partition.ID(message.Partition), func(decoder *coding.Decoder) {
+			p.dispatch(c.ID, message, func(decoder *coding.Decoder) {
 				c.handle(p.Peer, feed.Context{Now: now, PingSent: pingSent, Decoder: decoder}, frame.Incarnation, message)
 			})
 		} else if message.GetSubscribe() != nil {
@@ -248,4 +255,15 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 		}
 	}
 	return nil
+}
+
+func (p *Peer) dispatch(id partition.ID, message *wire.Message, handle func(*coding.Decoder)) {
+	switch message.Body.(type) {
+	case *wire.Message_Reads:
+		p.dispatcher.DispatchRequest(id, true, handle) // it changes only the order of rows
+	case *wire.Message_Subscribe, *wire.Message_Differences, *wire.Message_Check:
+		p.dispatcher.DispatchRequest(id, false, handle)
+	default:
+		p.dispatcher.Dispatch(id, handle)
+	}
 }

@@ -25,7 +25,7 @@ type Sampler struct {
 
 // NewSampler returns a sampler that holds nothing.
 func NewSampler(seed uint64) *Sampler {
-	s := &Sampler{random: rand.New(rand.NewPCG(seed, 1)), limit: maxReport}
+	s := &Sampler{random: rand.New(rand.NewPCG(seed, 1)), limit: MaxReport}
 	s.stride.Store(1)
 	return s
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// maxReport is the most rows in one message.
-const maxReport = 8192
+// MaxReport is the most rows in one message. A peer that sends more is hung up on.
+const MaxReport = 8192
 
 // Tally is one partition's counts since the last report.
 type Tally struct {
@@ -42,7 +42,7 @@ func (n name) compare(other name) int {
 
 // New returns an empty tally.
 func New(seed uint64) *Tally {
-	return &Tally{counts: map[name]float32{}, random: rand.New(rand.NewPCG(seed, 0)), limit: maxReport, floor: 1}
+	return &Tally{counts: map[name]float32{}, random: rand.New(rand.NewPCG(seed, 0)), limit: MaxReport, floor: 1}
 }
 
 // SetLimit says how many rows the tally may hold.
@@ -115,7 +115,7 @@ type packer struct {
 }
 
 func (p *packer) add(r name, count float32) {
-	if p.last == nil || p.last.Table != uint64(r.table) || len(p.last.Counts) == maxReport {
+	if p.last == nil || p.last.Table != uint64(r.table) || len(p.last.Counts) == MaxReport {
 		p.last, p.previous = &wire.Reads{Table: uint64(r.table), Bits: uint32(p.prefixBits(r.table))}, 0
 		p.reports = append(p.reports, p.last)
 	}

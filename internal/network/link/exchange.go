@@ -83,10 +83,11 @@ type Exchange struct {
 	// atRecordedAddress is replica.Node.AtRecordedAddress.
 	atRecordedAddress func(replica.Identity) bool
 
-	mu        sync.Mutex
-	remotes   []Remote
-	sessions  map[peerKey]*session
-	refusedAt time.Time // when a refusal was last logged
+	mu         sync.Mutex
+	remotes    []Remote
+	sessions   map[peerKey]*session
+	allowances map[receivers][]allowance
+	refusedAt  time.Time // when a refusal was last logged
 }
 
 // NewExchange returns an exchange for the node. Nothing leaves the site until
@@ -104,6 +105,7 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		changed:   make(chan struct{}, 1),
 		sessions:  map[peerKey]*session{},
 
+		allowances:        map[receivers][]allowance{},
 		atRecordedAddress: node.AtRecordedAddress,
 	}
 }

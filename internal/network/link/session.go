@@ -81,7 +81,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send(x.Pacer)) })
-	socket.fail(s.receive(x.Pacer, remote))
+	socket.fail(s.receive(x.Pacer, remote, x.allowancesOf(remote)))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
 		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)
@@ -118,24 +118,24 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 }
 
 // receive takes in frames until the connection fails.
-func (s *session) receive(pacer *background.Pacer, remote replica.Identity) error {
+func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allowances []allowance) error {
 	count := workersForCores()
 	if remote.Role == replica.Host {
 		count = 0 // a host sends few rows, and must not be able to keep more than one core busy
 	}
 	workers := newWorkers(count)
 	defer workers.close()
-	s.peer.SetDispatcher(workers)
+	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
+	s.peer.SetDispatcher(dispatcher)
 	return readFrames(s.socket.stream(), func(frame []byte) error {
 		// A relay imports over several connections, which together could take every core from its lookups.
-		var core background.Core
 		if s.socket.permit != nil {
-			core = pacer.TakeCore()
+			dispatcher.core = pacer.TakeCore()
 		}
 		began := clock.Now()
 		s.prober.notice(frame)
 		err := s.peer.Receive(began, frame)
-		core.Release()
+		dispatcher.core.Release()
 		workers.frameRead(began, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.

@@ -56,7 +56,7 @@ func newWorkers(count int) *workers {
 	return w
 }
 
-// Dispatch implements [replica.Dispatcher].
+// Dispatch is part of [replica.Dispatcher].
 func (w *workers) Dispatch(p partition.ID, handle func(*coding.Decoder)) {
 	if len(w.all) < 2 {
 		handle(&w.decoder)
