@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import ssl
 from pathlib import Path
 from typing import TypeAlias
 
@@ -30,6 +31,18 @@ class Credentials:
 
     def _read(self) -> None:
         if self._folder:
-            files = [Path(self._folder, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+            paths = [Path(self._folder, name) for name in ("ca.crt", "tls.key", "tls.crt")]
+            files = [path.read_bytes() for path in paths]
             if files != self._files:
+                _check(paths, files)
                 self._current, self._files = grpc.ssl_channel_credentials(*files), files
+
+
+def _check(paths: list[Path], files: list[bytes]) -> None:
+    """Raises OSError for files that are cut short or do not belong together. gRPC would abort the process."""
+    authority, key, certificate = paths
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(authority)
+    context.load_cert_chain(certificate, key, password="")
+    if [path.read_bytes() for path in paths] != files:
+        raise OSError(f"the files in {authority.parent} are being written")
