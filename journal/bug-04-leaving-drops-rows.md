@@ -15,6 +15,6 @@ later `close` raises.
 `test_close_does_not_succeed_after_it_has_dropped_rows`.
 
 **Cost.** A trainer that is told to stop waits for as long as the origin is away. A second Ctrl-C ends the wait. If the
-first came in the middle of a step, the model is published as that left it.
+first came in the middle of a step, [dense tables keep their last whole weights](bug-signals-while-leaving.md).
 
 **Found by** the review that made the list of known bugs.

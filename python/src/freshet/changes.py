@@ -134,11 +134,14 @@ class Changes:
     def moved(self, rows: Positions, weights: NDArray[np.float32]) -> bool:
         return bool((_fingerprints(weights) != self._weights[rows]).any())
 
-    def batch(self, rows: Positions, weights: NDArray[np.float32], grid: Grid, *, bulk: bool = False) -> Batch:
+    def batch(
+        self, rows: Positions, weights: NDArray[np.float32], grid: Grid, *, bulk: bool = False, flushing: bool = False
+    ) -> Batch:
         """Rounds those of the rows taken that have moved. The caller must publish them, or give them back.
 
         On a grid, what counts is whether the trainer's own weights have moved. Whether they still round to what
-        the cluster has is for the origin to say. An exact table is spared moves that are too small for its format.
+        the cluster has is for the origin to say. An exact table is spared moves that are too small for its format,
+        until a flush: someone else may have deleted or written the row.
         """
         fingerprints = _fingerprints(weights)
         moved = fingerprints != self._weights[rows]
@@ -151,9 +154,9 @@ class Changes:
             raise ValueError(f"table {self.table.name!r}: {error}") from None
         rounded = _fingerprints(values)
         shows = rounded != self._values[rows]
+        if grid.exact and not flushing and not shows.all():
+            rows, ids, values, fingerprints, rounded = (x[shows] for x in (rows, ids, values, fingerprints, rounded))
         self._weights[rows], self._values[rows] = fingerprints, rounded
-        if grid.exact and not shows.all():
-            ids, values = ids[shows], values[shows]
         return Batch(self.table, ids, values, None, grid, bulk)
 
     def give_back(self, rows: Positions) -> None:

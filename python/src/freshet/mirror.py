@@ -9,10 +9,13 @@ hook sees. So a flush compares every row, and between flushes the thread sweeps 
 
 import contextlib
 import dataclasses
+import itertools
 import logging
 import math
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Protocol, Self, TypeAlias
 
@@ -38,10 +41,15 @@ _STILL = 0.1
 _WARN_AFTER = 60.0
 #: How long leaving waits for the origin to answer what has already been sent.
 _LINGER = 10.0
+#: More RuntimeErrors than this, while leaving, are not from the ends of a DataLoader's workers.
+_MOST_WORKERS = 256
 
 #: Is given each batch that the origin has acknowledged, and its rows' versions.
 OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
 _Load: TypeAlias = list[tuple[Changes, Positions]]
+_Copies: TypeAlias = list[tuple[Changes, Positions, NDArray[np.float32]]]
+#: The one row of a dense table.
+_LAYER = np.zeros(1, np.intp)
 
 _log = logging.getLogger("freshet")
 
@@ -93,7 +101,11 @@ class Mirror:
         self._changed = threading.Condition()  # guards what follows
         self._stepping = False
         self._copying = False  # or waiting to, which holds back the next step
-        self._waiting = 0  # how many callers wait here. While the trainer does, it is in the middle of no edit.
+        self._waiting = 0  # how many callers wait here. While the trainer does, it is in the middle of no edit,
+        self._mid_update = False  # unless it has made some of an update's steps, and is about to make another.
+        self._torn = False  # an update was cut short for good
+        self._owed: set[Changes] = set()  # dense tables for the trainer to copy as its next update begins
+        self._copies: dict[Changes, NDArray[np.float32]] = {}  # those that it has made, until they are used
         self._flushes_asked = self._flushes_done = 0
         self._complete = False  # it was closed with all rows published
         self._failure: Exception | None = None
@@ -107,17 +119,40 @@ class Mirror:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, _: object, failure: BaseException | None, __: object) -> None:
         """Waits until all is published, also for sys.exit and Ctrl-C. After an error the model may be bad: it stops."""
-        if failure is None:
-            self.close(timeout=None)
-        elif self._owner.is_elsewhere() or self._closed.is_set():
-            return
-        elif issubclass(failure, Exception):
-            _log.warning("the block was left by %s, so the model's last changes are not published", failure.__name__)
-            self._stop(_LINGER)
+        if self._owner.is_elsewhere() or self._closed.is_set():
+            if failure is None:
+                self.close()
+        elif failure is None or _is_request_to_stop(failure):
+            self._close_through_signals(failure)
         else:
-            self.close(timeout=None)
+            _log.warning("the block was left by %r, so the model's last changes are not published", failure)
+            self._stop(_LINGER)
+
+    def _close_through_signals(self, request_to_stop: BaseException | None) -> None:
+        """Gives up only at the second request to stop. A first that comes meanwhile is raised at the end.
+
+        A RuntimeError is no such request. PyTorch raises one in this thread for each worker that a signal has ended.
+        """
+        raised: BaseException | None = None
+        stops = int(request_to_stop is not None)
+        try:
+            for tries in itertools.count():
+                try:
+                    self._flush_for_good(None, request_to_stop)
+                    break
+                except BaseException as error:
+                    stops += not isinstance(error, RuntimeError)
+                    if stops > 1 or tries > _MOST_WORKERS or self._failure:
+                        _log.warning("%r has stopped the mirror, so the model's last changes are not published", error)
+                        raise
+                    _log.warning("still publishing the model's last changes, in spite of %r", error)
+                    raised = raised or error
+        finally:
+            self._stop(_LINGER)
+        if raised and not request_to_stop:
+            raise raised
 
     def mark(self, table: str) -> None:
         """Has a table compared now, and not only by the next sweep or flush, as after an edit through weight.data."""
@@ -158,10 +193,19 @@ class Mirror:
                 "the mirror was stopped before all its rows were published: attach a new one, with initial=True"
             )
         try:
-            self.flush(timeout)
-            self._complete = True
+            self._flush_for_good(timeout, sys.exception())
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
+
+    def _flush_for_good(self, timeout: float | None, failure: BaseException | None) -> None:
+        """The last flush. No step will mend dense layers that a signal has left half updated, so it leaves them out."""
+        with self._changed:
+            cut_short = failure and _is_request_to_stop(failure) and (self._stepping or _ended_a_load(failure))
+            if cut_short and not self._torn and any(changes.table.dense for changes in self._tables):
+                self._torn = True
+                _log.warning("an update was cut short, so dense tables keep the last whole weights that they had")
+        self.flush(timeout)
+        self._complete = not self._torn
 
     def _start(self) -> None:
         self._thread.start()
@@ -200,12 +244,21 @@ class Mirror:
         finally:
             self._waiting -= 1
 
-    def _begin_step(self) -> None:
+    def _begin_step(self, *, begins_update: bool = True) -> None:
+        """An update has several steps if several optimizers train the model."""
         self._owner.check("mirror")
         with self._changed:
-            if self._copying:
-                self._wait(lambda: self._stepping or not self._copying)
+            try:
+                self._mid_update = not begins_update
+                if self._copying:
+                    self._wait(lambda: self._stepping or not self._copying)
+            finally:
+                self._mid_update = False
             self._check()
+            while self._owed and begins_update and not self._stepping:
+                changes = self._owed.pop()
+                self._copies[changes] = changes.take(_LAYER)
+                changes.mark(_LAYER)
             self._stepping = True
         for changes in self._tables:
             if not changes.table.dense:
@@ -281,9 +334,9 @@ class Mirror:
                 load.append((changes, rows))
                 weights += len(rows) * changes.source.dimension
                 if weights >= _LOAD:
-                    whole &= self._publish(load)
+                    whole &= self._publish(load, flushing)
                     load, weights = [], 0
-        return (not load or self._publish(load)) and whole
+        return (not load or self._publish(load, flushing)) and whole
 
     def _mark_sweep(self) -> None:
         """Marks each table's next rows, as many as are due by now."""
@@ -296,11 +349,13 @@ class Mirror:
                 for rows in changes.sweep(count, _most_rows(changes)):
                     changes.mark(rows)
 
-    def _publish(self, load: _Load) -> bool:
+    def _publish(self, load: _Load, flushing: bool) -> bool:
         start = time.monotonic()
-        taken = self._copy(load)
+        taken, complete = self._copy(load)
         batches = [
-            changes.batch(rows, weights, self._publisher.grid(changes.table.name), bulk=self._loading)
+            changes.batch(
+                rows, weights, self._publisher.grid(changes.table.name), bulk=self._loading, flushing=flushing
+            )
             for changes, rows, weights in taken
         ]
         self._compared += time.monotonic() - start
@@ -316,7 +371,7 @@ class Mirror:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
                 changes.give_back(batch.ids.astype(np.intp) - changes.source.first_id)
             return False
-        return len(taken) == len(load)
+        return complete
 
     def _send(self, batches: list[Batch], then: OnPublished | None) -> None:
         receipts = [self._publisher.submit_batch(dataclasses.replace(b, withdrawn=self._closed)) for b in batches]
@@ -330,44 +385,58 @@ class Mirror:
         if self._on_published:
             self._on_published(batch, versions)
 
-    def _copy(self, load: _Load) -> list[tuple[Changes, Positions, NDArray[np.float32]]]:
-        """Copies rows out. Those that may be in the middle of an edit are left marked, for the next round.
+    def _copy(self, load: _Load) -> tuple[_Copies, bool]:
+        """Copies rows out, and reports whether that was all. Those that may be in the middle of an edit stay marked.
 
-        Outside its steps the trainer may be loading a checkpoint, or editing dense layers one tensor after another.
-        A copy is whole if the trainer waits here meanwhile. Otherwise layers have to lie still for a while.
+        Dense layers that never lie still, as while BatchNorm sees batches, are left for the trainer to copy.
         """
         with self._between_steps():
-            before = {changes: changes.source.revision() for changes, _ in load if changes.table.dense}
-            taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
-            if self._waiting:
-                self._unsteady_since = math.inf
-                return taken
-            moved = {c: weights for c, rows, weights in taken if c.table.dense and c.moved(rows, weights)}
-            if self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL if moved else 0):
-                self._check()
-                self._unsteady_since = math.inf
-                return [(changes, rows, changes.take(rows)) for changes, rows in load]
-            whole, half_loaded = [], self._checkpoint_is_loading()
+            taken, unsteady = self._take(load)
+            copies, complete = [], True
             for changes, rows, weights in taken:
-                if half_loaded or (
-                    changes in moved
-                    and (
-                        changes.take(rows).tobytes() != weights.tobytes()
-                        or changes.source.revision() != before[changes]
-                    )
-                ):
+                earlier = self._copies.pop(changes, None)
+                self._owed.discard(changes)
+                if changes not in unsteady:
+                    copies.append((changes, rows, weights))
+                elif earlier is not None:
+                    copies.append((changes, rows, earlier))
+                elif not (self._torn and changes.table.dense):
                     changes.mark(rows)
-                    self._warn_if_never_steady(changes)
-                else:
-                    whole.append((changes, rows, weights))
-            if moved and len(whole) == len(taken):
+                    complete = False
+                    if changes.table.dense:
+                        self._owed.add(changes)
+                        self._warn_if_never_steady(changes)
+            if complete and any(changes.table.dense for changes, _ in load):
                 self._unsteady_since = math.inf
-            return whole
+            return copies, complete
+
+    def _take(self, load: _Load) -> tuple[_Copies, set[Changes]]:
+        """Copies rows out between steps, and names the tables whose copies may not be whole.
+
+        Outside its steps the trainer may be loading a checkpoint, or editing dense layers one tensor after another.
+        A copy is whole if the trainer waits here between two updates. Otherwise layers have to lie still for a while.
+        """
+        dense = {changes: changes.source.revision() for changes, _ in load if changes.table.dense}
+        taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
+        if not self._waiting:
+            moved = {c: weights for c, rows, weights in taken if c in dense and c.moved(rows, weights)}
+            if not self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL if moved else 0):
+                if self._checkpoint_is_loading():
+                    return taken, {changes for changes, _ in load}
+                return taken, {
+                    changes
+                    for changes, weights in moved.items()
+                    if self._torn
+                    or changes.take(_LAYER).tobytes() != weights.tobytes()
+                    or changes.source.revision() != dense[changes]
+                }
+            self._check()
+            taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
+        return taken, set(dense) if self._mid_update or self._torn else set()
 
     def _warn_if_never_steady(self, changes: Changes) -> None:
         now = time.monotonic()
-        if changes.table.dense:
-            self._unsteady_since = min(self._unsteady_since, now)
+        self._unsteady_since = min(self._unsteady_since, now)
         if now - self._unsteady_since > _WARN_AFTER:
             self._unsteady_since = now
             _log.warning(
@@ -379,3 +448,18 @@ class Mirror:
 
 def _most_rows(changes: Changes) -> int:
     return max(_LOAD // changes.source.dimension, 1)
+
+
+def _is_request_to_stop(failure: BaseException) -> bool:
+    """sys.exit or Ctrl-C, or the RuntimeError that PyTorch adds if the signal has also ended its workers."""
+    if isinstance(failure, RuntimeError) and failure.__context__:
+        return _is_request_to_stop(failure.__context__)
+    return not isinstance(failure, Exception)
+
+
+def _ended_a_load(failure: BaseException | None) -> bool:
+    """Whether it came out of load_state_dict, or was raised in handling one that did."""
+    if failure is None:
+        return False
+    names = (frame.f_code.co_name for frame, _ in traceback.walk_tb(failure.__traceback__))
+    return "load_state_dict" in names or _ended_a_load(failure.__context__)

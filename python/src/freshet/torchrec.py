@@ -90,13 +90,18 @@ class TrackerMirror(Mirror):
     def step(self) -> Iterator[None]:
         """Put a batch's forward pass, backward pass and optimizer step inside one."""
         self._begin_step()
+        cut_short = False
         try:
             yield
+        except (SystemExit, KeyboardInterrupt):
+            cut_short = True  # The step then lasts until the next step or flush, so that no half of it is copied.
+            raise
         finally:
             try:
                 self._mark_step()
             finally:
-                self._end_step()
+                if not cut_short:
+                    self._end_step()
 
     def flush(self, timeout: float | None = 60) -> None:
         for owner, name, addresses in self._shards:

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Callable, Collection
 from types import FrameType
+from typing import cast
 
 import numpy as np
 import torch
@@ -56,7 +57,7 @@ class EmbeddingRows(Matrix):
             raise ValueError(
                 f"the weight of {self._what} is not a floating-point matrix: mirror a module that has its whole rows"
             )
-        super().__init__(lambda: module.weight)
+        super().__init__(lambda: _weight_of(module))
 
     def count_rows(self) -> int:
         _check_embedding(self._module, self._what)
@@ -107,6 +108,14 @@ def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module
 
 def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
     return Changes(table, EmbeddingRows(table.name, module))
+
+
+def _weight_of(module: nn.Embedding | nn.EmbeddingBag) -> torch.Tensor:
+    """module.weight would go through parametrize.cached(), whose cache all threads share, and leave a stale entry."""
+    if not parametrize.is_parametrized(module, "weight"):
+        return module.weight
+    with torch.no_grad():
+        return cast(torch.Tensor, module.get_submodule("parametrizations.weight")())
 
 
 def _check_embedding(module: nn.Module, what: str) -> None:

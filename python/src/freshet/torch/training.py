@@ -80,7 +80,7 @@ class OptimizerMirror(Mirror):
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
         """Put an update that no optimizer makes inside one, so that half of it is never published."""
-        self._begin_step()
+        self._begin_step(begins_update=self._begins_update(None))
         self._by_hand += 1
         try:
             yield
@@ -88,14 +88,29 @@ class OptimizerMirror(Mirror):
             self._by_hand -= 1
             for _, changes in self._embeddings:
                 changes.suspect_all()
-            if not self._by_hand:
-                self._end_step()
+        if not self._by_hand:  # As with an optimizer, a step that raises lasts until the next step or flush.
+            self._end_step()
+
+    def _begins_update(self, stepper: Optimizer | None) -> bool:
+        """Whether a step, which is by hand for None, is the first of several that update the model together.
+
+        The first to step since attach always is. Another is only if it has stepped since that one last did.
+        """
+        if self._stepping:
+            return False
+        if stepper in self._steppers[:1]:
+            self._steppers.clear()
+        begins = not self._steppers or stepper in self._steppers
+        if stepper not in self._steppers:
+            self._steppers.append(stepper)
+        return begins
 
     def _follow(
         self, optimizers: list[Optimizer], modules: list[nn.Module], embeddings: list[tuple[_Embedding, Changes]]
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
         self._by_hand = 0  # how many blocks of step are open
+        self._steppers: list[Optimizer | None] = []  # the first to step, and those that have since it last did
         self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
         self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
         self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
@@ -136,7 +151,7 @@ class OptimizerMirror(Mirror):
 
     @_untraced
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        self._begin_step()
+        self._begin_step(begins_update=self._begins_update(optimizer))
         if not self._is_inner_step():
             self._stepper, self._call = optimizer, next(_step_calls(), None)
         closure = any(callable(argument) for argument in (*args, *kwargs.values()))

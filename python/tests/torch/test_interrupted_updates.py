@@ -1,0 +1,157 @@
+"""Signals, and updates that are more than one optimizer's step."""
+
+import contextlib
+import time
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.nn.utils import parametrizations, parametrize
+
+import freshet.mirror
+import freshet.torch
+from freshet.local import Cluster
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "normed")]
+    tables += [{"name": format, "format": format, "dimension": 8} for format in ("fp32", "bf16")]
+    with Cluster(tables) as cluster:
+        yield cluster
+
+
+def make_tower():
+    """After n whole steps at a rate of 1, all its weights are n."""
+    tower = nn.Sequential(*(nn.Linear(8, 8) for _ in range(4)))
+    for weight in tower.parameters():
+        weight.data.zero_()
+        weight.grad = -torch.ones_like(weight)
+    return tower
+
+
+def attach(publisher, optimizers, modules, **options):
+    """Also returns, for each table, the set of weights in each batch that has been published."""
+    seen = {table: [] for table in modules}
+
+    def note(batch, _):
+        seen[batch.table.name].append(set(freshet.decode(batch.table.format, batch.values).flat))
+
+    return freshet.torch.attach(publisher, optimizers, modules, on_published=note, **options), seen
+
+
+@pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt])
+@pytest.mark.parametrize("how", ["optimizer", "by_hand", "load_state_dict"])
+def test_a_trainer_that_is_told_to_stop_publishes_no_half_update(publisher, caplog, how, stop):
+    tower, users = make_tower(), nn.Embedding.from_pretrained(torch.zeros(4, 8))
+
+    def get_half_way(*_):
+        tower[0].weight.data += 1
+        raise stop
+
+    class Stopped(optim.SGD):
+        step = get_half_way
+
+    tower[2].register_load_state_dict_pre_hook(get_half_way)
+    optimizer = Stopped(tower.parameters())
+    mirror, seen = attach(publisher, optimizer, {"tower": tower, "fp32": users}, every=3600)
+
+    def train():
+        mirror.flush()
+        users.weight.data += 1
+        with mirror.step() if how == "by_hand" else contextlib.nullcontext():
+            tower.load_state_dict(tower.state_dict()) if how == "load_state_dict" else optimizer.step()
+
+    with pytest.raises(stop), mirror:
+        train()
+    assert seen["tower"] == [{0}]
+    assert seen["fp32"][-1] == {1}
+    assert "cut short" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("leaving", "during", "raised", "published"),
+    [
+        (None, [SystemExit], SystemExit, True),
+        (SystemExit, [RuntimeError, RuntimeError], SystemExit, True),
+        (KeyboardInterrupt, [KeyboardInterrupt], KeyboardInterrupt, False),
+        (None, [KeyboardInterrupt, KeyboardInterrupt], KeyboardInterrupt, False),
+    ],
+    ids=["a first signal", "the ends of workers", "a second signal", "two signals"],
+)
+def test_leaving_waits_through_all_but_a_second_request_to_stop(publisher, caplog, leaving, during, raised, published):
+    users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
+    mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
+    mirror.flush()
+    wait, signals = mirror._wait, list(during)
+
+    def interrupted(*arguments):
+        if signals:
+            mirror._flushes_asked -= 1  # or the thread could be quicker than the signal
+            raise signals.pop(0)
+        return wait(*arguments)
+
+    def train():
+        users.weight.data += 1
+        mirror._wait = interrupted
+        if leaving:
+            raise leaving
+
+    with pytest.raises(raised), mirror:
+        train()
+    assert seen["fp32"][-1] == {1} if published else "are not published" in caplog.text
+
+
+def test_a_tower_is_published_while_gradients_are_accumulated(publisher, monkeypatch, eventually):
+    """Its statistics never lie still, and no step begins while the mirror's thread waits for one."""
+    tower = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8))
+    optimizer = optim.SGD(tower.parameters())
+    monkeypatch.setattr(freshet.mirror, "_STILL", 0)
+    monkeypatch.setattr(freshet.torch.training, "some_thread_is_loading", lambda: tower(torch.randn(4, 8)) is None)
+    mirror, seen = attach(publisher, optimizer, {"normed": tower}, every=0.05)
+
+    def step_between_rounds():
+        with mirror._changed:
+            if not mirror._copying:
+                optimizer.step()
+        return len(seen["normed"]) > 0
+
+    with mirror:
+        eventually(step_between_rounds)
+
+
+def test_a_tower_is_not_copied_between_its_two_optimizers(publisher, monkeypatch):
+    """As with Muon for the matrices and AdamW for the biases."""
+    monkeypatch.setattr(freshet.mirror, "_STILL", 30)  # On a busy machine, this thread may be held up between them.
+    tower, deadline = make_tower(), time.monotonic() + 60
+    optimizers = [optim.SGD([w for w in tower.parameters() if w.dim() == rank], lr=1) for rank in (1, 2)]
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=0.01, dense_every=0.01)
+    with mirror:
+        while len(seen["tower"]) < 20:
+            assert time.monotonic() < deadline
+            for optimizer in optimizers:
+                optimizer.step()
+                time.sleep(0.002)
+    assert [values for values in seen["tower"] if len(values) > 1] == []
+
+
+def test_a_flush_publishes_a_deleted_row_that_has_moved_a_little(publisher):
+    users = nn.Embedding.from_pretrained(torch.ones(4, 8))
+    with freshet.torch.attach(publisher, [], {"bf16": users}, every=0.01) as mirror:
+        mirror.flush()
+        publisher.delete("bf16", np.arange(4))
+        with mirror.step():
+            users.weight.data[:3] += 1e-5
+        time.sleep(0.2)  # A round may see the move first.
+    assert mirror.published == 4 + 3
+
+
+def test_a_mirror_keeps_out_of_the_trainers_cache_of_weights(publisher):
+    users = parametrizations.weight_norm(nn.Embedding(4, 8))
+    mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
+    with mirror, parametrize.cached():
+        mirror.flush()
+        users.parametrizations.weight.original0.data.zero_()
+        assert not users.weight.any()
+    assert seen["fp32"][-1] == {0}
