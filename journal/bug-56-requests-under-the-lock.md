@@ -25,8 +25,10 @@ cluster on two cores, one run each:
 
 | the flood | none | reports of 8,192 | checks | subscriptions |
 |---|---|---|---|---|
-| before | BASE |
-| after | 277 | 81 | 122 | 144 |
+| before | 1,140 | 267 | 77 | 416 |
+| after | 916 | 194 | 172 | 310 |
+
+So on two cores only checks did clearly less harm. A flood of `Hurry`, which is next to no work under the lock, left 249 and 350: what remains is the cores that it takes.
 
 **Cost.** Where honest requests would take over half of a partition's time for over a second, as when many hosts compare at once, they take up to twice as long,
 and reports of reads are lost meanwhile. That was not measured. A thief among the hosts still slows those that are catching up, and still takes cores.
