@@ -74,22 +74,34 @@ func (l *lookup) run(ctx context.Context) error {
 		all[i] = i
 	}
 	l.ask(ctx, all, nil)
-	for l.unanswered > 0 && len(l.waiting) > 0 && ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case r := <-l.finished:
-			l.finish(ctx, r)
-		case <-slow.C:
-			for _, r := range l.waiting {
-				l.passOn(ctx, r)
-			}
+	l.wait(ctx, slow.C)
+	// Rows may have expired while the lookup waited for others. Their hosts are asked again, but only once, so that this ends.
+	for _, r := range l.forgetExpired() {
+		if ctx.Err() == nil {
+			l.send(ctx, &request{positions: r.taken, sent: time.Now(), asked: []*server{r.host()}})
 		}
 	}
+	l.wait(ctx, slow.C)
 	l.forgetExpired()
 	if l.unanswered == 0 {
 		return nil
 	}
 	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(all), errors.Join(append(l.failures, ctx.Err())...))
+}
+
+// wait takes answers until none is needed, or none can come. At each tick of slow it asks other hosts too.
+func (l *lookup) wait(ctx context.Context, slow <-chan time.Time) {
+	for l.unanswered > 0 && len(l.waiting) > 0 && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case r := <-l.finished:
+			l.finish(ctx, r)
+		case <-slow:
+			for _, r := range l.waiting {
+				l.passOn(ctx, r)
+			}
+		}
+	}
 }
 
 // ask sends each unanswered row to the best of its hosts that was not asked before. It returns those that have none.
@@ -247,8 +259,8 @@ func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	}
 }
 
-// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others.
-func (l *lookup) forgetExpired() {
+// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others, and returns their requests.
+func (l *lookup) forgetExpired() (expired []*request) {
 	for _, r := range l.answered {
 		if len(r.taken) == 0 {
 			continue
@@ -259,8 +271,11 @@ func (l *lookup) forgetExpired() {
 				l.rows.forget(i)
 			}
 			l.unanswered += len(r.taken)
+			expired = append(expired, r)
 		}
 	}
+	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return slices.Contains(expired, r) })
+	return expired
 }
 
 // passOn asks other hosts for the rows of a request that failed or is slow.

@@ -11,7 +11,7 @@ import grpc
 import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
-from freshet.arrays import Ids, Positions, split
+from freshet.arrays import Positions, split
 from freshet.discovery import Host, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
 from freshet.rows import Rows
@@ -82,18 +82,29 @@ class Lookup:
         self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
 
     def run(self, deadline: float) -> None:
-        self._run_waves(deadline)
-        # Rows may pass the bound while the lookup waits for others.
-        for request, host in self._taken:
+        self._run_waves(np.arange(len(self._rows.ids)), deadline)
+        expired = self._forget_expired()
+        if len(expired) and time.monotonic() < deadline:  # They are asked for again, but only once, so that this ends.
+            self._run_waves(expired, deadline)
+            self._forget_expired()
+
+    def _forget_expired(self) -> Positions:
+        """Gives up the rows that may have passed the bound while the lookup waited for others, and returns them."""
+        taken, self._taken, expired = self._taken, [], []
+        for request, host in taken:
             if request.expired():
                 self._rows.forget(request.positions)
                 self.failures.append(_late(host))
+                expired.append(request.positions)
+            else:
+                self._taken.append((request, host))
+        return np.unique(np.concatenate(expired)) if expired else np.empty(0, np.intp)
 
-    def _run_waves(self, deadline: float) -> None:
+    def _run_waves(self, positions: Positions, deadline: float) -> None:
         step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
-        for start in range(0, len(self._rows.ids), step):
+        for start in range(0, len(positions), step):
             try:
-                self._start(start, self._rows.ids[start : start + step])
+                self._start(positions[start : start + step])
                 self._wait(deadline)
             except TimeoutError as error:
                 self.failures.append(error)
@@ -101,14 +112,14 @@ class Lookup:
             finally:
                 self._end()
 
-    def _start(self, start: int, ids: Ids) -> None:
-        table, places = self._rows.table, self._routes.places
+    def _start(self, wave: Positions) -> None:
+        table, places, ids = self._rows.table, self._routes.places, self._rows.ids[wave]
         self._heft, self._unanswered = 100 if table.dense else 1 + len(ids) // 4096, len(ids)
         for place, positions in split(places[table.partitions(ids, len(places))]):
             holders = self._routes.holders[place]
             if not holders:
                 self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
-            self._ask(start + positions, holders, ())
+            self._ask(wave[positions], holders, ())
 
     def _end(self) -> None:
         while self._waiting:

@@ -30,3 +30,19 @@ def test_an_answer_that_is_held_up_past_the_bound_is_refused(reader, eventually,
             reader.lookup("users", IDS)
     assert not raised.value.rows.answered.any()
     assert any(isinstance(failure, NotReadyError) for failure in raised.value.failures)
+
+
+def test_rows_that_expire_while_others_are_awaited_are_asked_for_again(reader, eventually, monkeypatch):
+    eventually(lambda: reader.lookup("users", IDS).answered.all())
+    end, waves = Lookup._end, []
+
+    def delayed(lookup):
+        if not waves:
+            request, _ = lookup._taken[0]
+            request.sent -= BOUND
+        waves.append(lookup)
+        return end(lookup)
+
+    monkeypatch.setattr(Lookup, "_end", delayed)
+    assert reader.lookup("users", IDS).answered.all()
+    assert len(waves) == 2
