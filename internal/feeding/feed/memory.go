@@ -16,6 +16,7 @@ import (
 // is what is resident. Growth is charged at once, and the rest by [Partition.Settle].
 type Memory struct {
 	// Fixed is the limit. Zero makes that twice the size of the node's rows, or leastDefault if that is more.
+	// For that, a partition's rows count as at least leastRowBytes each.
 	Fixed int64
 
 	used, rows, partitions atomic.Int64
@@ -23,6 +24,9 @@ type Memory struct {
 
 const (
 	leastDefault = 8 << 30
+	// leastRowBytes is there because a waiting row's entry is as large for a narrow row as for a wide one. If a cut
+	// spills most rows, they cross raw, and the link falls further behind with each that changes meanwhile.
+	leastRowBytes = 256
 	// ticketsInWord is how many entries a feed is charged for at a time.
 	ticketsInWord = 64
 
@@ -41,8 +45,11 @@ func (m *Memory) Limit() int64 {
 	if m.Fixed > 0 {
 		return m.Fixed
 	}
-	return max(leastDefault, 2*m.rows.Load())
+	return max(leastDefault, m.forRows())
 }
+
+// forRows is the default limit of a node that has many rows.
+func (m *Memory) forRows() int64 { return 2 * m.rows.Load() }
 
 // Used returns the bytes now spent.
 func (m *Memory) Used() int64 { return m.used.Load() }
@@ -153,8 +160,8 @@ func (p *Partition) Settle(overdue row.Version) {
 	for _, closed := range p.closed {
 		used += int64(closed.backlog.tickets.end()) * int64(unsafe.Sizeof(lack{}))
 	}
-	_, _, rows := p.Rows.Size()
-	p.account.set(used, rows)
+	rows, _, bytes := p.Rows.Size()
+	p.account.set(used, max(bytes, int64(rows)*leastRowBytes))
 }
 
 // Borrow charges for so many bytes that are held outside the partition, in place of those that it was last given.
