@@ -56,6 +56,8 @@ type discovery struct {
 	given   []string
 	relays  map[string]*grpc.ClientConn // by address
 	servers map[string]*server          // by address
+	// refreshed is when relays last answered, and resumed when they first did after a long gap.
+	refreshed, resumed time.Time
 }
 
 func (d *discovery) addRelay(address string) error {
@@ -101,9 +103,13 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	}
 	d.region = first.Site
 	d.forgetRemovedRelays(descriptions)
+	if now.Sub(d.refreshed) > forgetAfter/2 {
+		d.resumed = now // a relay that returns answers before its hosts have found it
+	}
+	d.refreshed = now
 	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
 		server := d.servers[address]
-		if now.Sub(server.listed) > forgetAfter {
+		if min(now.Sub(server.listed), now.Sub(d.resumed)) > forgetAfter {
 			server.connection.Close()
 			delete(d.servers, address)
 			continue

@@ -18,7 +18,6 @@ import (
 // Origin reads rows from the origin's leaders. It is for operators and checks:
 // rankers use a [Reader]. It is safe for concurrent use.
 type Origin struct {
-	addresses   []string
 	options     []grpc.DialOption
 	leaders     *leader.Finder
 	shape       partition.Shape
@@ -42,8 +41,8 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 	if len(origins) == 0 {
 		return nil, errors.New("origins: give the address of at least one origin node")
 	}
-	o := &Origin{addresses: origins, options: options}
-	description, err := o.describe(ctx)
+	o := &Origin{options: options}
+	description, err := o.describe(ctx, origins)
 	if err != nil {
 		return nil, err
 	}
@@ -89,15 +88,15 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 	if table, err := findTable(*o.tables.Load(), name); err == nil {
 		return table, nil
 	}
-	if _, err := o.describe(ctx); err != nil {
+	if _, err := o.describe(ctx, o.leaders.Addresses()); err != nil {
 		return Table{}, err
 	}
 	return findTable(*o.tables.Load(), name)
 }
 
 // describe waits for the first answer of any node, and keeps its tables.
-func (o *Origin) describe(ctx context.Context) (*freshetv1.DescribeResponse, error) {
-	description, err := describeOrigin(ctx, o.addresses, o.options, describePatiently)
+func (o *Origin) describe(ctx context.Context, addresses []string) (*freshetv1.DescribeResponse, error) {
+	description, err := describeOrigin(ctx, addresses, o.options, describePatiently)
 	if err == nil {
 		o.description.Store(description)
 		o.tables.Store(new(tablesOf(description)))

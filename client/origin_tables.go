@@ -72,7 +72,7 @@ func (o *Origin) Drop(ctx context.Context, table string) error {
 }
 
 func (o *Origin) checkRetired(ctx context.Context, table string) error {
-	cluster, err := o.describe(ctx)
+	cluster, err := o.describe(ctx, o.leaders.Addresses())
 	if err != nil {
 		return err
 	}

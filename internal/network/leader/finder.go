@@ -10,7 +10,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -232,6 +234,13 @@ func (f *Finder) highest(termOf func(*claims) uint64) (connection *grpc.ClientCo
 		}
 	}
 	return connection, term
+}
+
+// Addresses returns those of the nodes that were given, and of all that they have named.
+func (f *Finder) Addresses() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Sorted(maps.Keys(f.nodes))
 }
 
 func (f *Finder) watchAll(addresses []string) {

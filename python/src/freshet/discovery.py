@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from freshet.credentials import Credentials
 from freshet.errors import FreshetError
+from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
 from freshet.table import Table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
@@ -45,6 +46,9 @@ class Discovery:
 
     def __init__(self, relays: list[str], credentials: Credentials) -> None:
         self._credentials, self._current = credentials, credentials.current()
+        #: Any thread may set it, to say that a call was interrupted. Its connection may never answer again.
+        self.interrupted = False
+        self._refreshed = self._resumed = time.monotonic()  # when relays last answered, and first did after a gap
         self._pin = ClusterPin()
         self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
         self._given = frozenset(relays)
@@ -75,6 +79,9 @@ class Discovery:
             return self.refresh(timeout)  # Certificates of other regions are now refused.
         tables: dict[str, Table] = {}
         now = time.monotonic()
+        if now - self._refreshed > _FORGET_AFTER / 2:  # A relay that returns answers before its hosts have found it.
+            self._resumed = now
+        self._refreshed = now
         for description in descriptions:
             tables |= tables_of(description)  # a new table may not have reached every relay
             self._learn(description, now)
@@ -84,7 +91,7 @@ class Discovery:
         ready = {host.address for description in descriptions for host in description.hosts if host.ready}
         for address, host in list(self._hosts.items()):
             host.ready = address in ready
-            if time.monotonic() - host.listed > _FORGET_AFTER:
+            if now - max(host.listed, self._resumed) > _FORGET_AFTER:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
 
@@ -97,8 +104,8 @@ class Discovery:
     def _renew(self) -> None:
         """A connection is remade with the certificate that it began with, so new files need new connections."""
         credentials = self._credentials.current()
-        if credentials is not self._current:
-            self._current = credentials
+        if credentials is not self._current or self.interrupted:
+            self._current, self.interrupted = credentials, False
             self._redial()
 
     def _redial(self) -> None:
@@ -107,7 +114,7 @@ class Discovery:
         for address, host in self._hosts.items():
             host.node = Node(address, "host", credentials, self._pin)
         for node in old:
-            node.close()  # The lookups that this cuts short are sent again.
+            close_or_abandon(node.close)  # The lookups that this cuts short are sent again.
 
     def _nodes(self) -> list[Node]:
         return [*self._relays.values(), *(host.node for host in self._hosts.values())]
