@@ -10,6 +10,7 @@ import grpc
 
 from freshet.batch import intact
 from freshet.errors import FencedError, FreshetError, explain, transient
+from freshet.interrupts import Condition
 from freshet.leaders import Leaders
 from freshet.node import Node
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows
@@ -75,7 +76,7 @@ class Lane:
     def __init__(self, group: int, leaders: Leaders) -> None:
         self._group = group
         self._leaders = leaders
-        self._changed = threading.Condition()  # guards what follows
+        self._changed = Condition()  # guards what follows
         self._parts: list[Part] = []  # unacknowledged, by rising sequence
         self._given_up: list[Part] = []  # by close
         self._sent = 0  # how many of them are on the current stream

@@ -17,6 +17,7 @@ import grpc
 from freshet.credentials import Credentials
 from freshet.errors import transient
 from freshet.grid import Grid
+from freshet.interrupts import Condition
 from freshet.node import ClusterPin, Node, Stream
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
@@ -46,7 +47,7 @@ class Leaders:
         self._credentials, self._pin = credentials, pin
         self._client = secrets.randbits(64)  # so that a node which is watched twice counts this client once
         self._closed = threading.Event()
-        self._changed = threading.Condition()  # guards what follows
+        self._changed = Condition()  # guards what follows
         self._watches: dict[str, _Watch] = {}
         self._watchers: dict[str, threading.Thread] = {}
         self._refusals: dict[str, grpc.RpcError | None] = {}  # how a node turned this client away, if it did

@@ -18,6 +18,7 @@ from freshet.credentials import Credentials, Folder
 from freshet.errors import FreshetError, explain, transient
 from freshet.formats import decode
 from freshet.grid import Grid
+from freshet.interrupts import close_or_abandon
 from freshet.lane import Lane, Part, seconds_until, unacknowledged
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
@@ -101,8 +102,10 @@ class Publisher:
 
     def close(self) -> None:
         """Gives up on all batches that are still unacknowledged. In a forked child it does nothing."""
-        if self._owner.is_elsewhere():
-            return
+        if not self._owner.is_elsewhere():
+            close_or_abandon(self._close)
+
+    def _close(self) -> None:
         self._leaders.close()
         for lane in self._lanes:
             lane.close()

@@ -10,6 +10,7 @@ from freshet.arrays import Array, as_ids
 from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
+from freshet.interrupts import close_or_abandon
 from freshet.lookup import Lookup, Patience
 from freshet.node import list_addresses
 from freshet.owner import Owner
@@ -63,6 +64,9 @@ class Reader:
         if self._owner.is_elsewhere():  # The connections are the parent's.
             return
         self._closed.set()
+        close_or_abandon(self._close)
+
+    def _close(self) -> None:
         self._doubt.set()
         self._follower.join()
         self._discovery.close()
@@ -86,7 +90,12 @@ class Reader:
         if rows.table.dense and len(rows.ids) != 1:
             raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
         lookup = Lookup(rows, self._routes, self._patience)
-        lookup.run(time.monotonic() + self.timeout)
+        try:
+            lookup.run(time.monotonic() + self.timeout)
+        except (KeyboardInterrupt, SystemExit):
+            self._discovery.interrupted = True
+            self._doubt.set()
+            raise
         if len(lookup.failures) > lookup.overloads:
             self._doubt.set()
         if not rows.answered.all():
