@@ -26,6 +26,7 @@ from freshet.arrays import Positions
 from freshet.batch import Batch
 from freshet.changes import Changes
 from freshet.errors import FreshetError
+from freshet.interrupts import Condition
 from freshet.owner import Owner
 from freshet.publisher import Publisher
 from freshet.table import find_table
@@ -98,8 +99,9 @@ class Mirror:
         self._compared = 0.0  # the seconds that the thread has spent on copying, comparing and rounding
         self._unsteady_since = math.inf  # since when no copy of some dense layers has counted as whole
         self._closed = threading.Event()  # Once it is set, the publisher queues none of this mirror's rows.
-        self._changed = threading.Condition()  # guards what follows
+        self._changed = Condition()  # guards what follows
         self._stepping = False
+        self._open_steps = 0  # how many `with mirror.step()` blocks the trainer is in
         self._copying = False  # or waiting to, which holds back the next step
         self._waiting = 0  # how many callers wait here. While the trainer does, it is in the middle of no edit,
         self._mid_update = False  # unless it has made some of an update's steps, and is about to make another.
@@ -173,11 +175,14 @@ class Mirror:
             self._stepping = False  # if still set, a step has raised
             self._flushes_asked += 1
             start, compared, left = time.monotonic(), self._compared, timeout
-            while not self._wait(self._flush_has_ended, left):
-                assert timeout is not None
-                left = timeout - (time.monotonic() - start) + (self._compared - compared)
-                if left <= 0:
-                    raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+            try:
+                while not self._wait(self._flush_has_ended, left):
+                    assert timeout is not None
+                    left = timeout - (time.monotonic() - start) + (self._compared - compared)
+                    if left <= 0:
+                        raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+            finally:
+                self._stepping = self._open_steps > 0 and not self._closed.is_set()
             self._check()
 
     def close(self, timeout: float | None = 60) -> None:

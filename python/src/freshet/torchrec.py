@@ -90,6 +90,7 @@ class TrackerMirror(Mirror):
     def step(self) -> Iterator[None]:
         """Put a batch's forward pass, backward pass and optimizer step inside one."""
         self._begin_step()
+        self._open_steps += 1
         cut_short = False
         try:
             yield
@@ -97,6 +98,7 @@ class TrackerMirror(Mirror):
             cut_short = True  # The step then lasts until the next step or flush, so that no half of it is copied.
             raise
         finally:
+            self._open_steps -= 1
             try:
                 self._mark_step()
             finally:

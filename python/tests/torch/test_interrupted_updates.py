@@ -155,3 +155,29 @@ def test_a_mirror_keeps_out_of_the_trainers_cache_of_weights(publisher):
         users.parametrizations.weight.original0.data.zero_()
         assert not users.weight.any()
     assert seen["fp32"][-1] == {0}
+
+
+def test_a_step_goes_on_after_a_flush_inside_it(publisher):
+    tower = make_tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, every=0.01, dense_every=0.01)
+    with mirror, mirror.step():
+        mirror.flush()
+        for weight in tower.parameters():
+            weight.data += 1
+            time.sleep(0.15)
+    assert seen["tower"] == [{0}, {1}]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.int64])
+def test_a_mirrored_buffer_can_still_be_resized(publisher, dtype):
+    """The observers of quantization-aware training resize theirs."""
+    tower = nn.Linear(8, 3 if dtype.is_floating_point else 5)
+    tower.register_buffer("scale", torch.ones(1, dtype=dtype))
+    freshet.torch.attach(publisher, [], {"normed": tower}).close()
+    tower.scale.resize_(100)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_stand_in_refuses_to_be_traced(reader):
+    with pytest.raises(RuntimeError, match="a trace would keep"):
+        torch.jit.trace(freshet.torch.Embedding(reader, "fp32"), torch.tensor([1, 2]))

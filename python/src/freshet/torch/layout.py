@@ -88,7 +88,7 @@ class Layout:
             if tensor.is_floating_point() or not names[0].endswith("num_batches_tracked"):
                 digest.update(repr(([paths[name][shared:] for name in names], tuple(tensor.shape))).encode())
                 if not tensor.is_floating_point():
-                    digest.update(tensor.cpu().long().numpy().tobytes())
+                    digest.update(tensor.to("cpu", torch.long, copy=True).numpy().tobytes())
         return digest.intdigest()
 
     def row(self, table: Table) -> Batch:

@@ -30,6 +30,8 @@ class _StandIn(nn.Module):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]  # A lookup cannot be traced.
     def _fetch(self, ids: torch.Tensor) -> torch.Tensor:
+        if torch.jit.is_tracing():  # type: ignore[attr-defined, no-untyped-call]
+            raise RuntimeError("a trace would keep this lookup's rows for all ids: use torch.compile instead")
         return torch.from_numpy(self.reader.lookup(self.table, ids).weights()).to(ids.device, self._sample.dtype)
 
 

@@ -85,7 +85,8 @@ class Layers:
         return 1
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
-        return np.concatenate([as_numpy(tensor).ravel() for tensor in self._tensors()])[np.newaxis]
+        # A tensor that NumPy has seen can never be resized, so it sees only copies.
+        return np.concatenate([as_numpy(tensor.detach().clone()).ravel() for tensor in self._tensors()])[np.newaxis]
 
     def revision(self) -> Revision:
         tensors = self._tensors()

@@ -81,14 +81,14 @@ class OptimizerMirror(Mirror):
     def step(self) -> Iterator[None]:
         """Put an update that no optimizer makes inside one, so that half of it is never published."""
         self._begin_step(begins_update=self._begins_update(None))
-        self._by_hand += 1
+        self._open_steps += 1
         try:
             yield
         finally:
-            self._by_hand -= 1
+            self._open_steps -= 1
             for _, changes in self._embeddings:
                 changes.suspect_all()
-        if not self._by_hand:  # As with an optimizer, a step that raises lasts until the next step or flush.
+        if not self._open_steps:  # As with an optimizer, a step that raises lasts until the next step or flush.
             self._end_step()
 
     def _begins_update(self, stepper: Optimizer | None) -> bool:
@@ -109,7 +109,6 @@ class OptimizerMirror(Mirror):
         self, optimizers: list[Optimizer], modules: list[nn.Module], embeddings: list[tuple[_Embedding, Changes]]
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
-        self._by_hand = 0  # how many blocks of step are open
         self._steppers: list[Optimizer | None] = []  # the first to step, and those that have since it last did
         self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
         self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
@@ -177,7 +176,7 @@ class OptimizerMirror(Mirror):
         finally:
             if not self._is_inner_step():
                 self._stepper = self._call = None
-                if not self._by_hand:
+                if not self._open_steps:
                     self._end_step()
 
     def _is_inner_step(self) -> bool:
