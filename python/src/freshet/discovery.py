@@ -40,6 +40,9 @@ class Routes:
     #: For each partition, its place in holders.
     places: NDArray[np.uint16]
 
+    def hosts(self) -> set[Host]:
+        return {host for holders in self.holders for host in holders}
+
 
 class Discovery:
     """Not safe for concurrent use."""

@@ -5,6 +5,7 @@ import math
 import queue
 import random
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import grpc
@@ -81,11 +82,14 @@ class Lookup:
         self._redialled = contextlib.ExitStack()
         self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
 
-    def run(self, deadline: float) -> None:
+    def run(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
+        """Asks once more for rows that have expired, and for all that it lacks if new hosts are known by then."""
         self._run_waves(np.arange(len(self._rows.ids)), deadline)
-        expired = self._forget_expired()
-        if len(expired) and time.monotonic() < deadline:  # They are asked for again, but only once, so that this ends.
-            self._run_waves(expired, deadline)
+        again, routes = self._forget_expired(), newest_routes() if newest_routes else self._routes
+        if routes is not self._routes and not routes.hosts() <= self._routes.hosts():
+            again, self._routes = np.flatnonzero(~self._rows.answered), routes
+        if len(again) and time.monotonic() < deadline:
+            self._run_waves(again, deadline)
             self._forget_expired()
 
     def _forget_expired(self) -> Positions:

@@ -91,7 +91,7 @@ class Reader:
             raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
         lookup = Lookup(rows, self._routes, self._patience)
         try:
-            lookup.run(time.monotonic() + self.timeout)
+            lookup.run(time.monotonic() + self.timeout, lambda: self._routes)
         except (KeyboardInterrupt, SystemExit):
             self._discovery.interrupted = True
             self._doubt.set()
