@@ -86,6 +86,9 @@ type Origin struct {
 	Egress Rate // limit on all that leaves the site; zero for none
 	Nodes  []Node
 	// Networks has the addresses of the site's machines, as far as the file gives them.
+	// With them, a caller from another site is refused wherever its address is: one export from a region took 18 times its link's
+	// budget. There are none by default because only the operator knows them, and the subnets of the listed nodes stand in. Give them if
+	// a site has machines outside those subnets. See journal/bug-68-uncounted-traffic.md.
 	Networks []netip.Prefix
 }
 
