@@ -17,4 +17,5 @@ The argument is in [`restart.go`](../internal/publishing/group/restart.go).
 **Cost.** A new leader holds publishes until its first entry is committed: one round trip and an fsync. Votes and a checkpoint's list of terms carry a mark, which an earlier release ignores.
 
 **What failed.** First the nodes remembered the latest term that each member had stored. A restart lost that.
+At first any survey with no leader in it counted. But an answer may be from before its node was elected, or before a dead leader's last append arrived, and 6 of 2,000 seeds set a member aside for nothing: `TestAnOldAnswerPassesForNoRestartOfTheGroup`.
 Setting aside every member whose tail is overwritten would cost a snapshot after most crashes of a leader, and would merge publishes that nobody had acknowledged, perhaps after their writer was fenced.

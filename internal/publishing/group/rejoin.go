@@ -80,6 +80,10 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	if q.Fitness != nil {
 		g.node.othersFitness[from] = heardFitness{q.Fitness, now}
 	}
+	// A leader that has restarted may have appends on their way. They must not add to a log that its survey has counted.
+	if m := g.member; m != nil && q.Silent && m.provedBy.node == from {
+		m.provedBy = leaderInTerm{}
+	}
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.Confirmed = q.Start, confirmed
@@ -205,8 +209,8 @@ func (g *group) reconsider(now time.Duration) {
 type survey struct {
 	term  uint64
 	floor position
-	// led says that one of the voters leads.
-	led bool
+	// answers are those of the other voters' nodes.
+	answers []heard
 	// Of the other voters' nodes: those not heard from, those that have never had
 	// a member, and those whose member is of another history.
 	missing, blank, differing []string
@@ -235,13 +239,17 @@ func (g *group) survey(own *answer) (s survey) {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(voters)) {
-		switch a, ok := g.answers[node]; {
+		a, ok := g.answers[node]
+		if ok {
+			s.answers = append(s.answers, a)
+		}
+		switch {
 		case !ok:
 			s.missing = append(s.missing, node)
 		case a.differs:
 			s.differing = append(s.differing, node)
 		case slices.Contains(voters[node], a.ID):
-			s.term, s.led = max(s.term, a.Term), s.led || a.Leading
+			s.term = max(s.term, a.Term)
 			if a.Last.compare(s.floor) > 0 {
 				s.floor = a.Last
 			}
@@ -270,7 +278,7 @@ func (m *member) seekAdmission() (waiting string) {
 	case len(s.blank) > 0 && !m.admitted && max(s.floor.Index, m.last.Index) <= founding.Index:
 		return fmt.Sprintf("%s has yet to found the group", list(s.blank))
 	}
-	if !m.admitted && !s.led {
+	if !m.admitted && !s.mayBeLed() {
 		m.surveyed = slices.MaxFunc([]position{s.floor, m.last}, position.compare)
 	}
 	m.admit(s.term, s.floor)

@@ -9,7 +9,7 @@ package group
 // Its voter had surveyed every other voter, and helps to elect no log short of theirs. If a member all the
 // same has entries that this term went on without, it was on another folder at the survey. It sets its rows aside.
 //
-// Two rules keep that exact, so that no fault but a change of folders sets a member aside or loses its entry:
+// Two rules keep other faults from setting a member aside, or from losing its entry:
 //
 //   - no log has the first entry of such a term without the one that names it;
 //   - a leader takes no publish until it has committed an entry of its term. So whoever stores a publish knows of
@@ -28,10 +28,23 @@ var afterRestartMark = []byte("after a restart")
 
 // restarting is what a member knows of terms that are after a restart.
 type restarting struct {
-	// surveyed is the best log in the survey that admitted the member, unless that found a leader.
+	// surveyed is the best log in the survey that admitted the member, unless the group may then have had a leader.
 	surveyed position
 	// restartTerm is the last term that is after a restart if it is won, and namedTerm the last such term that the member has won.
 	restartTerm, namedTerm uint64
+}
+
+// mayBeLed reports whether one of the voters leads, or may have been elected since it answered. The answers
+// were given at different times, so the best log may be of a term that an earlier answer's member went on to win.
+func (s survey) mayBeLed() bool {
+	for _, early := range s.answers {
+		if early.Leading || slices.ContainsFunc(s.answers, func(late heard) bool {
+			return early.Last.Term < late.Last.Term && (late.Working || late.at-early.at > absence)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteVote follows each Raft message that the member takes or sends.

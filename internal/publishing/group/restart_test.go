@@ -58,28 +58,38 @@ func TestAFolderThatIsNewerByOnePublishKeepsItUnderALeaderThatStayedUp(t *testin
 }
 
 // What is set aside is merged later, so a publish that nobody acknowledged could land after its writer was fenced.
-func TestNoFaultThatKeepsEveryDiskSetsAMemberAside(t *testing.T) {
-	playSeeds(t, func(seed uint64) (*world, func()) {
-		w := seededWorld(seed)
-		return w, func() {
-			w.begin()
-			var listed []int
-			for i, fault := range faults {
-				if !fault.wounds && (fault.name == "power loss on all" || w.chance(0.5)) {
-					listed = append(listed, i)
-				}
-			}
-			for w.run(w.upTo(2 * time.Second)); w.now < 30*time.Second; w.run(w.upTo(2 * time.Second)) {
-				w.injectFault(listed)
-			}
-			w.heal()
-			w.run(2 * time.Second)
-			w.converge()
-			if w.counts["members set aside"] > 0 {
-				w.violate("a member was set aside")
+func TestNoFaultThatKeepsEveryDiskSetsAMemberAside(t *testing.T) { playSeeds(t, keepingEveryDisk) }
+
+// In these seeds, a restarted member's survey has an answer from before its node was elected, or from before a late append.
+func TestAnOldAnswerPassesForNoRestartOfTheGroup(t *testing.T) {
+	for _, seed := range []uint64{1076, 1126, 1182, 1591, 1941, 1960} {
+		w, scenario := keepingEveryDisk(seed)
+		if err := w.play(scenario); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func keepingEveryDisk(seed uint64) (*world, func()) {
+	w := seededWorld(seed)
+	return w, func() {
+		w.begin()
+		var listed []int
+		for i, fault := range faults {
+			if !fault.wounds && (fault.name == "power loss on all" || w.chance(0.5)) {
+				listed = append(listed, i)
 			}
 		}
-	})
+		for w.run(w.upTo(2 * time.Second)); w.now < 30*time.Second; w.run(w.upTo(2 * time.Second)) {
+			w.injectFault(listed)
+		}
+		w.heal()
+		w.run(2 * time.Second)
+		w.converge()
+		if w.counts["members set aside"] > 0 {
+			w.violate("a member was set aside")
+		}
+	}
 }
 
 // A leader is cut off with a publish that nobody else gets, and the others elect a new one. Its folder returns after its seat has gone to another id.
