@@ -44,7 +44,7 @@ A *claim* is a term's id and a version that it issued. Each relay sends its clai
 With one such witness it feeds nothing to that region. With two it acknowledges no publish and feeds nobody. Only an override clears them.
 A group whose members have all restarted [first waits for the word of any one region](bug-restored-origin-waited-by-the-clock.md), if there are several.
 A relay's or host's folder keeps its own newest claim. A restarted copy refuses until it has reached that, and those of its neighbours.
-No host's word, and no single relay's, stops publishes or another region.
+No host's word, and no single relay's, stops publishes or another region. But a stolen relay [can make its sibling say the same](bug-stolen-relay-makes-a-witness.md).
 
 ## 5. The catalog follows the history
 
