@@ -28,6 +28,7 @@ var promises = map[string]string{
 	"late":       "P7 P56",
 	"export":     "P45",
 	"rescued":    "P1 P48 P57 P59",
+	"revived":    "P21 P57",
 	"scan":       "P22",
 	"converge":   "P20",
 	"failover":   "P23",

@@ -39,13 +39,17 @@ func (v *verdict) checkExport(a Answer) {
 // checkRescues goes by values, since a rescue gives new versions. No span of Losses excuses anything here.
 func (v *verdict) checkRescues() {
 	for _, rescue := range v.Rescues {
+		checker := "rescued"
+		if rescue.Deletes {
+			checker = "revived"
+		}
 		for _, kept := range rescue.Kept {
 			after := rescue.After[kept.Row]
 			later := func(w write) bool {
 				return w.hash == after.Hash && (w.version > kept.Version || w.Done > rescue.At || !w.acked && w.Done >= v.sentAt(kept)-time.Second)
 			}
 			if after.Hash != kept.Hash && !slices.ContainsFunc(v.writes[kept.Row], later) {
-				v.breach("rescued", "%s had %v for %s at %s, but afterwards the origin had %v, which is no later write",
+				v.breach(checker, "%s had %v for %s at %s, but afterwards the origin had %v, which is no later write",
 					rescue.Holder, kept, v.name(kept.Row), seconds(rescue.At), after)
 			}
 		}

@@ -65,7 +65,13 @@ var plants = []plant{
 		after := make([]Seen, len(r.Rows))
 		after[hotRow(t)] = Seen{hotRow(t), era, facts[len(facts)-2].Hash}
 		r.Losses = append(r.Losses, Span{0, never})
-		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{facts[len(facts)-1].Seen}, after})
+		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{facts[len(facts)-1].Seen}, after, false})
+	}},
+	{"revived", "a rescue that brings back a deleted row", func(r *Record, t *verdict) {
+		i := slices.IndexFunc(t.facts, func(f []fact) bool { return len(f) == 2 && found(f[0].Seen) && !found(f[1].Seen) })
+		after := make([]Seen, len(r.Rows))
+		after[i] = Seen{int32(i), era, t.facts[i][0].Hash}
+		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{t.facts[i][1].Seen}, after, true})
 	}},
 	{"deleted", "a count with a deleted row", func(r *Record, t *verdict) { r.Counts = append(r.Counts, Count{Host: aHost, Deleted: 1}) }},
 	{"deleted", "a deleted row that returns", func(r *Record, t *verdict) {

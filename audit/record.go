@@ -157,6 +157,8 @@ type Rescue struct {
 	At     moment // When Kept was taken.
 	Kept   []Seen
 	After  []Seen // By row.
+	// Deletes says that Kept has only rows that the holder knew to be deleted.
+	Deletes bool
 }
 
 // A Sender is a kernel counter of what one node sends to another site.

@@ -48,6 +48,21 @@ func (r *run) servedRows(nodes ...*node) Rescue {
 	return rescue
 }
 
+// deletedRows returns the rows that servedRows leaves out. A salvage of several regions drops one region's value for
+// another's delete, so if the delete is not made again, the origin is left with a value that is older than either.
+func (r *run) deletedRows(nodes ...*node) Rescue {
+	rescue := Rescue{Holder: fmt.Sprint("one of ", nodes), At: r.now(), Deletes: true}
+	r.update(func(*Record) {
+		for _, n := range nodes {
+			if n.serves() {
+				rescue.Kept = append(rescue.Kept, r.latest[n.host]...)
+			}
+		}
+	})
+	rescue.Kept = slices.DeleteFunc(newest(rescue.Kept), found)
+	return rescue
+}
+
 func newest(states []Seen) []Seen {
 	byRow := map[int32]Seen{}
 	for _, s := range states {
@@ -212,9 +227,10 @@ func salvageImportOverride(r *run, site int) Rescue {
 }
 
 func overrideSalvageImport(r *run, _ int) Rescue {
-	served := r.servedRows(r.find(anySite)...)
+	served, deleted := r.servedRows(r.find(anySite)...), r.deletedRows(r.find(anySite)...)
 	r.overrideAlone()
 	r.importSetAside()
+	r.mustHaveKept(deleted)
 	return served
 }
 
@@ -288,12 +304,12 @@ func overrideRegionAhead(r *run) {
 	r.empty(nodes[2])
 	r.start(nodes...)
 	time.Sleep(6 * second)
-	served := r.servedRows(r.find(anySite)...)
+	served, deleted := r.servedRows(r.find(anySite)...), r.deletedRows(r.find(anySite)...)
 	r.overrideAlone()
 	mend()
 	r.awaitWarning("P33", limit, "member_waiting", false)
 	r.importSetAside()
-	r.mustHaveKept(served)
+	r.mustHaveKept(served, deleted)
 	r.startWriters()
 }
 
