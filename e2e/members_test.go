@@ -61,7 +61,7 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 			restarted := []*local.Process{victim}
 			if role == "leader" {
 				restarted = c.Origins // so that there is an election, in which the first seat stands first
-				// As if it had fed its row already. Nobody runs verify: the outvoting must call for an audit.
+				// As if it had fed its row already. The host mends it as it starts; for one that runs on, see TestOutvotingALeaderMendsTheHostsThatItFed.
 				host := c.Hosts[0]
 				c.must(host.Stop())
 				c.forge(host, planted(4), planted(5))

@@ -218,6 +218,32 @@ func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
 	c.must(trainer.checkHost(c.ctx, host.Address, c.As(trust.Reader)))
 }
 
+// The host's row is forged as if the leader had fed it already. Nobody runs verify, and the host does not restart.
+func TestOutvotingALeaderMendsTheHostsThatItFed(t *testing.T) {
+	plan := smallest()
+	plan.Binary = plainBinary
+	c := start(t, plan)
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	group, forge := c.plant(trainer)
+	c.forgeInMemory(host, trainer, 7, planted(5))
+	for _, node := range c.Origins {
+		node.Kill() // so that there is an election, in which the first seat stands first
+	}
+	victim := c.Origins[group]
+	forge(victim, 5)
+	c.startAll(c.Origins...)
+	stopTraining := c.inBackground(func() error { return trainer.step(c.ctx) })
+	c.awaitWarning("member_outvoted", victim.Name)
+	stopTraining()
+	c.await(func() error {
+		if mended := c.metric(host, "freshet_rows_mended_total"); mended != 1 {
+			return fmt.Errorf("%v rows were mended on the host", mended)
+		}
+		return nil
+	})
+	c.awaitEqual(trainer)
+}
+
 func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
 	c, trainer := startWithUsers(t)
 	// All five flip at once, so that nothing but the audit has the time to find them.

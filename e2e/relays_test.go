@@ -29,11 +29,16 @@ func TestRelaysMakeRoomForOneThatTheirFileDoesNotList(t *testing.T) {
 	awaitShares := func(relays []*local.Process) {
 		c.await(func() error {
 			// The two that import have a lease on half of the link each. The rest is divided among all who may be sending.
-			due, total := (1-loan.Kept)/2+loan.Kept/float64(len(relays)), 0.0
+			// The added one imports nothing, so it may do with less: the floor that every sender has.
+			total := 0.0
 			for _, relay := range relays {
+				due := loan.Kept / float64(len(relays))
+				if relay != added {
+					due += (1 - loan.Kept) / 2
+				}
 				part := c.metric(relay, `freshet_link_share_bytes_per_second{to="training"}`) * 8 / float64(plan.Budget)
 				total += part
-				if part <= 0 || total > 1 || relay != added && (part > due || part < 0.9*due) {
+				if total > 1 || part <= 0 || part > due || relay != added && part < 0.9*due {
 					return fmt.Errorf("%s may spend %.3f of the link, as one of %d, which makes %.3f", relay.Name, part, len(relays), total)
 				}
 			}

@@ -37,8 +37,8 @@ Regions in a mesh always had to. A host whose relays are both up is as quick as 
 
 | on a full link, with a target of 100 s, in simulated time | before | after |
 |---|---|---|
-| a restarted relay is ready after | 3.5 s | 15.9 s |
-| the same, just after a change of leader | 2.4 s | 15.9 s |
+| a restarted relay is ready after | 3.5 s | 18.5 s |
+| the same, just after a change of leader | 2.4 s | 18.5 s |
 
 `TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` prints the second column. With real processes, in one run each of
 `freshet-lab run restart-behind-relay --size 32MB --regions 2`, where a host restarts a minute after one of its relays and the target is 10 minutes:

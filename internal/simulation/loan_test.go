@@ -92,7 +92,7 @@ func TestARelayThatCannotSendLendsItsShareAndGetsItBack(t *testing.T) {
 			}
 		})
 		expect("with the owner cut from its sibling, which is found sick", 0.04, 0.06)
-		w.run(2*outage, w.train)
+		w.run(18*time.Second, w.train) // it is first put on trial
 		expect("after the owner was cut from its sibling", 0.49, 0.51)
 	})
 }

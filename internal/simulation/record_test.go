@@ -200,8 +200,8 @@ func (w *world) serveAll(n *node) {
 // unconverged says what keeps the cluster from being level and ready, or "".
 func (w *world) unconverged() string {
 	for _, n := range w.nodes {
-		if w.membership != nil && w.membership.decided.IsRemoved(n.Site, n.Name) {
-			continue // nobody feeds it
+		if m := w.membership; m != nil && n.Role == replica.Relay && m.decided.IsRemoved(n.Site, n.Name) && !m.file.Relays[n.Site].Has(n.Name) {
+			continue // the operator has removed it, so nobody feeds it
 		}
 		if n.Role != replica.Origin {
 			if err := n.serving.Ready(w.clock(n)); err != nil {

@@ -92,7 +92,7 @@ func TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart(t *testing.T) 
 		if age > waited {
 			t.Errorf("new leader %t: the relay was ready though its frontier, which is %v old, had not passed its start", newLeader, age)
 		}
-		if before < chainTarget/2 || waited > chainTarget/2 {
+		if before < chainTarget/2 || waited > chainTarget/5 {
 			t.Errorf("new leader %t: the link is not full, or the relay did not hurry", newLeader)
 		}
 	}

@@ -135,6 +135,9 @@ type watcher struct {
 	slowLoad, stall time.Duration
 	// termBegun says that a term has begun since it last led.
 	termBegun bool
+	// beforeTerm counts the entries that any member had applied when it was first seen to lead in term.
+	// inherited is that count for the work that the lane is doing.
+	term, beforeTerm, inherited uint64
 	// missedEntry says that its ledger has been told of a damaged entry, and not been loaded since.
 	missedEntry bool
 }
@@ -182,7 +185,22 @@ func (w *watcher) Confirm(asOf time.Duration) {
 
 func (w *watcher) SetLeading(leading bool) {
 	w.Ledger.SetLeading(leading)
+	if leading && !w.missedEntry && w.Count < w.inherited {
+		w.history.violate("%s leads group %d before its machine has the entries of earlier terms", w.process.name, w.history.group)
+	}
 	w.termBegun = w.termBegun && !leading
+}
+
+// queued wraps work for the machine's lane, so that it is judged by the term in which it was queued.
+func (w *watcher) queued(term uint64, work func(time.Duration)) func(time.Duration) {
+	if term != w.term {
+		w.term, w.beforeTerm = term, uint64(len(w.history.steps))
+	}
+	inherited := w.beforeTerm
+	return func(now time.Duration) {
+		w.inherited = inherited
+		work(now)
+	}
 }
 
 // Poll adds notes, since no region is fed here. The ledger will refuse them alike everywhere.

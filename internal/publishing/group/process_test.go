@@ -171,6 +171,11 @@ func (p *process) Send(node string, message group.Message) {
 }
 
 func (p *process) Go(lane group.Lane, work, then func(now time.Duration)) {
+	if lane >= 0 && p.node != nil {
+		if term, leads := p.node.Terms()[uint32(lane)]; leads {
+			work = p.watchers[lane].queued(term, work)
+		}
+	}
 	if p.lanes[lane] = append(p.lanes[lane], job{work, then}); len(p.lanes[lane]) == 1 {
 		p.work(lane)
 	}

@@ -268,3 +268,27 @@ func TestForgettingAWriterUndoesNoFence(t *testing.T) {
 		})
 	}
 }
+
+// Here the version is planted under a good checksum, so only the origin's marks can show it up.
+func TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader(t *testing.T) {
+	s := newLeaderAndRelay(t)
+	s.connect()
+	s.elect()
+	version := row.Version(s.publish(1, 1))
+	s.run(5 * time.Second)
+	rows := s.relay.Copy(0).Partition.Rows
+	slot, _ := rows.Table(table).Find(table.Key(1))
+	rows.Table(table).Set(slot, version|1<<60, []byte{1, 0, 0, 0})
+	rows.RaiseCeiling(version | 1<<60)
+
+	s.startOn(s.log)
+	s.publish(2, 2)
+	s.connect()
+	s.run(20 * siteBound)
+	if got, answered := s.lookUp(2); !answered || got.Deleted() {
+		t.Errorf("twenty bounds later the relay says %q, and the origin reports %v as holding lost publishes", s.relay.Ready(s.now), s.ledger.Refusals().Ahead(s.now))
+	}
+	if got, _ := s.lookUp(1); got.Version != version {
+		t.Errorf("row 1 was published at version %d, and is served at %d", version, got.Version)
+	}
+}
