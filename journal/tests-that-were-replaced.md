@@ -1,0 +1,51 @@
+# Tests that were replaced
+
+When a fault test fails, the system is fixed, and the test's limits, timing, workload and seed stay. A test that is itself wrong is replaced by one as strict,
+and someone who did not write the change checks it. This is that check, for the fixes of the known bugs.
+
+It covers every test, transcript, lab scenario, mutant and part of the audit that has lost or changed a line since a173961. The tests that came with the list of
+known bugs were compared with their copies here, function by function. All are here under their own names, and the lab's scenarios are unchanged.
+Changes that only follow a new name or signature, or remove the mark of an open bug, are not listed.
+
+## Weaker than they were
+
+Each follows a fix whose cost is recorded. None excuses a wrong answer.
+
+| test | what changed | why | verdict |
+|---|---|---|---|
+| `TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` | A restarted relay had a tenth of the target to be ready. It was given half. | The fast restore is gone ([bug 8](bug-08-fast-restore.md)). | Half was more than it needs. It now has a fifth, and takes 18.5 s of 20. It must also have passed its start. |
+| `TestARelayThatCannotSendLendsItsShareAndGetsItBack` | After a cut between siblings, the shares had 10 s to be even again. They were given 20 s. They no longer stay even throughout the cut. | One sibling now takes all the jobs, and the other must pass a trial ([bug 80](bug-80-siblings-cut-apart.md)). | They now have 18 s, and take 16.3. |
+| `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bug-76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
+| `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bug-67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
+| `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bug-40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
+| `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and CI runs its short twin. |
+| `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bug-15-acknowledged-on-one-disk.md) and [17](bug-17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
+| The audit's `restore-host` | It no longer waits for the emptied relays to be ready. | They refuse while their hosts are ahead ([bug 24](bug-24-backward-after-restore.md)). | It asks for less availability. It is stricter about rows: no host is excused from going backward, and what hosts served must come back. |
+| The audit's `newer-folders` | The writers stop while the nodes go back. | Their writes hid lost rows from the count. | Stricter about rows, under less load. |
+
+## Loosened, and made strict again
+
+| test | what changed | why | verdict |
+|---|---|---|---|
+| The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails**, for 125 rows with seed 1: [the bug is open](bug-lost-delete-is-not-made-again.md). |
+| `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bug-65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderMendsTheHostsThatItFed` does, and fails without that call. |
+| The watcher in package `group`'s simulation | The check that a machine hears of a term before it leads was removed. | `BeginTerm` is gone. | It now checks that a machine has the entries of earlier terms before it leads. A leader that is announced at its election fails that. |
+| `unconverged`, in the simulation | It skips a relay that the catalog calls removed. | Such a relay is no longer fed ([bug 55](bug-55-forged-catalog.md)). | That took the word of the code under test. The operator's file must now agree. |
+
+## As strict
+
+| test | what changed | why |
+|---|---|---|
+| Tests of leases, fences and direct regions, and six mutants | Deleted. The one that told of a host going backward is kept, as `TestARelayIsNotRestoredByALeaderThatMissedWhatAnotherSent`. | Their code is gone (bug 8). |
+| The two tests of bug 8 | They no longer set the catalog's `Direct`, and require that the host was fed. | The field is gone. The case of the earlier release still goes backward on the old code. |
+| The transcripts in `feeding/scenarios` | No leases, and some steps a tick earlier. Hosts are verified after a load. No command or lookup changed. | Bugs 8 and 65. |
+| `TestVerifyMendsAHostThatSilentlyDiverged` | It forges a running host's memory, and not its checkpoint. It also requires that no checksum found the row. | A wrong row from a disk is no longer served (bug 65). |
+| Tests of backups and salvages that publish onto a restored origin | The region is cut off meanwhile. | Otherwise the origin acknowledges nothing ([bug 22](bug-22-behind-origin-acknowledges.md)), which they now check. |
+| Tests of overrides | They repeat the command while a region sets its rows aside, and fail on any other refusal. They remove those rows before they expect "All is well". One skip became a failure. | [Bug 21](bug-21-override-replaces-region.md). |
+| `TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft` | The two absent nodes return empty. | Their disks would bring the rows back, which `TestAnOverrideKeepsWhatAnIntactDiskBringsBack` checks. |
+| `TestOneNodeGoesOnAloneOnlyWhenOverridden` | It opens a new publisher after the override. | An override fences every writer ([bug 27](bug-27-override-lets-trainer-back.md)). |
+| Two tests in package `health`, of siblings that cannot talk | One sibling must be found sick, where neither could be. | They asserted bug 80. |
+| `TestPrintARegionThatIsCatchingUp` | Its budgets are "unconfirmed". | It asserted [bug 69](bug-69-unconfirmed-budget.md). |
+| `TestASalvagedRowIsJudgedFromTheFork` | One doubtful case is now decided, and a harder one has its name. | The ledger remembers which rows a publish left alone. |
+| The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
+| The other mutants | They patch the new text. | Each plants the same bug. |
