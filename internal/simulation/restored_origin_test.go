@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -240,30 +241,43 @@ func (w *world) serveAllEverywhere() {
 	}
 }
 
-func TestFaultsWhileTheOriginIsRestoredFromBackups(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newWorldWithRestores(t, seed)
-		backup := w.loseSomePublishes()
-		w.run(w.between(0, target), w.train) // so that the copies differ in how much they have
-		w.restore(backup)
-		trainer := pick(w.random, w.publishOntoBackup, func() {})
-		w.run(w.between(0, 3*bound), trainer, w.maybeFault)
-		w.serveAllEverywhere()
+func TestFaultsWhileTheOriginIsRestoredFromBackups(t *testing.T) { eachSeed(t, runRestoreFromBackup) }
 
-		var lost []lostRow
-		if w.chance(0.3) {
-			w.returnToNewerFolders()
-		} else {
-			lost = w.lostRows()
-			w.override(0)
-		}
-		w.run(bound, w.train, w.maybeFault)
-		w.heal()
-		w.run(target, w.train)
-		w.converge()
-		w.serveAllEverywhere()
-		w.checkSetAside(lost)
-	})
+func TestAHostSetsItsRowsAsideBeforeAnOverrideDropsTheirTable(t *testing.T) {
+	runRestoreFromBackup(t, 589)
+}
+
+func TestARelayConvergesAfterFaultsAroundAnOverride(t *testing.T) {
+	if knownbug.StillFails(t, `no convergence: east-relay-0`) {
+		return
+	}
+	for _, seed := range []uint64{127, 527} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRestoreFromBackup(t, seed) })
+	}
+}
+
+func runRestoreFromBackup(t *testing.T, seed uint64) {
+	w := newWorldWithRestores(t, seed)
+	backup := w.loseSomePublishes()
+	w.run(w.between(0, target), w.train) // so that the copies differ in how much they have
+	w.restore(backup)
+	trainer := pick(w.random, w.publishOntoBackup, func() {})
+	w.run(w.between(0, 3*bound), trainer, w.maybeFault)
+	w.serveAllEverywhere()
+
+	var lost []lostRow
+	if w.chance(0.3) {
+		w.returnToNewerFolders()
+	} else {
+		lost = w.lostRows()
+		w.override(0)
+	}
+	w.run(bound, w.train, w.maybeFault)
+	w.heal()
+	w.run(target, w.train)
+	w.converge()
+	w.serveAllEverywhere()
+	w.checkSetAside(lost)
 }
 
 // twoRegions returns the first such world that is small.

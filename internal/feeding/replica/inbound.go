@@ -177,7 +177,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		in.Unsubscribe()
 		return
 	}
-	if c.awaitsSettingAside(sender, before) {
+	if c.awaitsSettingAside(withDrops(sender, message), before) {
 		in.Unsubscribe()
 		c.retryAt[in.Peer] = context.Now + retryAfterSettingAside
 		return

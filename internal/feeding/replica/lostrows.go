@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -69,6 +70,17 @@ func (c *Copy) awaitsSettingAside(sender, own history.Position) bool {
 	}
 	c.lostRows.asideWanted = true
 	return true
+}
+
+// withDrops returns the position that a message's effects come from. A relay passes a drop on before it has
+// the marks of the override that made it, and so cannot say whether that override's log has the receiver's rows.
+func withDrops(sender history.Position, message *wire.Message) history.Position {
+	for _, drop := range message.GetStart().GetDrops() {
+		if version := row.Version(drop.Version); version.Era() > max(sender.Highest, sender.Restamped).Era() {
+			return history.Position{History: history.History{Restamped: version}, Highest: version}
+		}
+	}
+	return sender
 }
 
 // AskToSetAside is the origin's word that it lacks versions of a term. It takes the lock.
