@@ -27,6 +27,7 @@ type sources struct {
 	route     debounce.Value[string]
 	diversion route.Diversion
 	leaving   leaving
+	idlers    idlers
 	// hears is whether the origin offers this relay the partition.
 	hears bool
 	// choice decides whether this relay imports, and action is what it last decided.
@@ -66,7 +67,7 @@ func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer
 // chooseImport keeps one session with another site, if this relay is the region's importer.
 func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	offers := func(peer *replica.Peer) bool {
-		return !peer.Local() && peer.Offered().Feeds.Has(c.ID) && c.mayImportFrom(peer)
+		return !peer.Local() && peer.Offered().Feeds.Has(c.ID) && c.mayImportFrom(peer) && !c.passesOver(now, peer)
 	}
 	current := c.RemoteInbound()
 	view := route.View{
@@ -95,6 +96,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
 	c.stepChoice(now, peers, site, source)
 	c.divert(now, current, choice)
+	c.watchForIdler(now, peers, current, source)
 
 	switch {
 	case source != nil:

@@ -39,6 +39,8 @@ type Peer struct {
 	catalog atomic.Pointer[catalog.Catalog]
 	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
 	fed, subscribed atomic.Bool
+	// workedAt is when any session from the remote last brought more than its Start or End; see stall.go.
+	workedAt atomic.Int64
 
 	// Only Tick uses this. It says that some session from the peer has not caught up yet.
 	catchingUp bool

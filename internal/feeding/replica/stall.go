@@ -51,9 +51,18 @@ func (c *Copy) endSilentSessions(now time.Duration) {
 // noteHeard follows each of a session's messages.
 func (in *Inbound) noteHeard(now time.Duration, message *wire.Message) {
 	in.heardAt = now
+	if message.GetStart() == nil && message.GetEnd() == nil {
+		in.Peer.workedAt.Store(int64(now))
+	}
 	if message.GetProgress() != nil {
 		delete(in.copy.stalls, in.Peer)
 	}
+}
+
+// Idle returns for how long since some time the peer has answered pings, and yet fed no partition at all.
+// Like endSilentSessions, it allows for a thin way back.
+func (p *Peer) Idle(now, since time.Duration) time.Duration {
+	return now - p.Silence(now) - max(since, time.Duration(p.workedAt.Load())) - answerFrames*p.FrameWait(now)
 }
 
 // endIfStuck is the sender's part. It is given the messages of one turn, and reports whether it has ended the session.

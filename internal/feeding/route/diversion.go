@@ -9,8 +9,8 @@ import (
 // leastPatience is how long timeouts and elections can make a sound link look slow, however short the target.
 const leastPatience = 6 * time.Second
 
-// patience is how long a path must look slow before it is left. A move costs the sender's bases and read rates.
-func patience(target time.Duration) time.Duration { return max(target/10, leastPatience) }
+// Patience is how long a path must look slow before it is left. A move costs the sender's bases and read rates.
+func Patience(target time.Duration) time.Duration { return max(target/10, leastPatience) }
 
 // DiversionTime is how long a partition stays away from its planned link.
 // That link is then tried again, since only load shows whether it is still slow.
@@ -72,7 +72,7 @@ func (d *Diversion) Step(now, target time.Duration, seen Import) (due bool) {
 		d.End()
 	}
 	advised := seen.Advised && !seen.Comparing
-	return d.advised.Follow(now, advised, patience(target)) && advised
+	return d.advised.Follow(now, advised, Patience(target)) && advised
 }
 
 func (d *Diversion) watchAge(now, target time.Duration, seen Import) {
@@ -82,7 +82,7 @@ func (d *Diversion) watchAge(now, target time.Duration, seen Import) {
 		d.stalling = false
 	}
 	elapsed := now - d.lastAgeAt
-	if elapsed < patience(target) {
+	if elapsed < Patience(target) {
 		return
 	}
 	// A sender that is new, or back after a cut, begins with a backlog that is all due at once.
