@@ -191,6 +191,7 @@ func (p *Peer) readCatalog(frame *wire.Frame) error {
 	}
 	p.node.learn(news)
 	p.catalog.Store(news.Catalog)
+	p.signed.Store(news.message)
 	return nil
 }
 

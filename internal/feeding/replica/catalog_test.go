@@ -84,15 +84,18 @@ func TestARelayHandsBackALostCatalogAndTakesNoRowsUnderAFork(t *testing.T) {
 	}
 }
 
-// fakeNotary's signature is the catalog, after a byte for the certificate. It trusts those from oldest on.
-type fakeNotary struct{ certificate, oldest byte }
+// fakeNotary's signature is the catalog, after a byte for the certificate. It trusts those from oldest on, but for any that is retired.
+type fakeNotary struct {
+	certificate, oldest byte
+	retired             []byte
+}
 
 func (n *fakeNotary) Sign(encoded []byte) ([]byte, error) {
 	return slices.Concat([]byte{n.certificate}, encoded), nil
 }
 
 func (n *fakeNotary) Verify(encoded, signature []byte) (int64, error) {
-	if len(signature) == 0 || signature[0] < n.oldest || !bytes.Equal(signature[1:], encoded) {
+	if len(signature) == 0 || signature[0] < n.oldest || slices.Contains(n.retired, signature[0]) || !bytes.Equal(signature[1:], encoded) {
 		return 0, errors.New("forged")
 	}
 	return int64(signature[0]), nil
@@ -138,6 +141,21 @@ func TestANewSignatureReachesTheRegionBeforeTheOldAuthorityGoes(t *testing.T) {
 	p.origin.SignAgain()
 	p.run(t, 2, untouched)
 	notary.oldest++
+	if err := p.relay.LearnSigned(p.relay.SignedCatalog()); err != nil {
+		t.Errorf("the relay would pass its hosts a catalog that they cannot check: %v", err)
+	}
+}
+
+func TestANewAuthoritysSignatureIsTakenThoughItsCertificateIsTheOlder(t *testing.T) {
+	p, notary := newSignedPair(t)
+	notary.certificate = 2
+	p.origin.Learn(withBound(nil, time.Minute))
+	p.run(t, 2, untouched)
+	notary.certificate = 1
+	p.origin.SignAgain()
+	p.run(t, 2, untouched)
+	notary.retired = []byte{2}
+	p.relay.ReplaceVoidSignature()
 	if err := p.relay.LearnSigned(p.relay.SignedCatalog()); err != nil {
 		t.Errorf("the relay would pass its hosts a catalog that they cannot check: %v", err)
 	}

@@ -37,6 +37,8 @@ type Peer struct {
 	health    atomic.Pointer[health.Report] // the remote's, or nil
 	// catalog is the last that the remote has sent down, or nil.
 	catalog atomic.Pointer[catalog.Catalog]
+	// signed is that catalog as it came.
+	signed atomic.Pointer[wire.SignedCatalog]
 	// fed and subscribed say whether this node has ever sent to the remote, or asked to receive from it, on this connection.
 	fed, subscribed atomic.Bool
 	// workedAt is when any session from the remote last brought more than its Start or End; see stall.go.

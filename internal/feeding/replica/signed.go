@@ -60,6 +60,32 @@ func (n *Node) SignAgain() {
 	}
 }
 
+// ReplaceVoidSignature takes a sender's signature of the node's catalog, if the authority behind its own has been retired.
+// The node may have passed that one over when it came, since the retired authority's certificate can be the newer.
+// The driver of a relay or host calls it from time to time.
+func (n *Node) ReplaceVoidSignature() {
+	own := n.catalog.signed.Load()
+	if own == nil {
+		return
+	}
+	if _, err := n.verify(own.message); err == nil {
+		return
+	}
+	for _, peer := range n.Peers() {
+		sent := peer.signed.Load()
+		if sent == nil {
+			continue
+		}
+		if other, err := n.verify(sent); err == nil && other.Includes(own.Catalog) && own.Includes(other.Catalog) {
+			n.catalog.learning.Lock()
+			n.catalog.signed.CompareAndSwap(own, other)
+			n.catalog.learning.Unlock()
+			n.wakePeers()
+			return
+		}
+	}
+}
+
 func (n *Node) verify(message *wire.SignedCatalog) (signed *signedCatalog, err error) {
 	signed = &signedCatalog{message: message}
 	if n.catalog.notary != nil {

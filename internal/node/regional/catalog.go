@@ -23,6 +23,8 @@ const (
 	catalogFile = "catalog"
 	// saveCatalogEvery is how often a node looks for a change to save.
 	saveCatalogEvery = 250 * time.Millisecond
+	// checkSignatureEvery is how often it looks whether the authority behind the catalog's signature has been retired.
+	checkSignatureEvery = time.Second
 )
 
 // catalogCache keeps the signed catalog on disk. A relay that restarts while it is cut off from the origin can then
@@ -63,6 +65,12 @@ func (c *catalogCache) keepSaved(ctx context.Context) {
 	for running := true; running; {
 		running = clock.Sleep(ctx, saveCatalogEvery)
 		_ = c.save()
+	}
+}
+
+func (c *catalogCache) keepSigned(ctx context.Context) {
+	for range clock.Ticks(ctx, checkSignatureEvery) {
+		c.node.ReplaceVoidSignature()
 	}
 }
 
