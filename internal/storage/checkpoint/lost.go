@@ -24,6 +24,8 @@ import (
 const (
 	knownFile      = "known"
 	setAsidePrefix = "set-aside-"
+	// maxSetAside limits those folders. A sender's word that there was an override is enough to make one, and it may lie.
+	maxSetAside = 8
 )
 
 func (c *Cache) knownLabel() string { return label(c.self, c.ClusterID(), 0) + ": " + knownFile }
@@ -78,7 +80,7 @@ func (c *Cache) Keep(p partition.ID) {
 func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name string) (disk.FS, error)) error {
 	// The note is written last. Its name says that the partition's file is whole, and of which state.
 	notePrefix := fmt.Sprintf("state-%04d-", p)
-	for number := 1; ; number++ {
+	for number := 1; number <= maxSetAside; number++ {
 		folder, err := open(fmt.Sprint(setAsidePrefix, number))
 		if err != nil {
 			return err
@@ -106,6 +108,7 @@ func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name
 		c.log.Warn("set aside rows that the origin lacks; `freshet salvage` can read them", "partition", p, "folder", folder.String())
 		return disk.WriteNote(folder, notePrefix+state, "The name of this file says which state of a partition was set aside here.")
 	}
+	return fmt.Errorf("partition %d is set aside %d times already: salvage what you need of the folders %s*, and delete them", p, maxSetAside, setAsidePrefix)
 }
 
 // SetAsideFolders names the folders in which rows are set aside.

@@ -1,0 +1,34 @@
+package checkpoint
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
+	n, folders := start(t, disk.NewMemory(), owner), map[string]disk.FS{}
+	open := func(name string) (disk.FS, error) {
+		if folders[name] == nil {
+			folders[name] = disk.NewMemory()
+		}
+		return folders[name], nil
+	}
+	n.write(1, rows)
+	for state := range 3 * maxSetAside {
+		if err := n.SetAside(0, fmt.Sprint(state), n.copy, open); (err == nil) != (state < maxSetAside) {
+			t.Fatalf("state %d: %v", state, err)
+		}
+	}
+	if len(folders) != maxSetAside {
+		t.Errorf("there are %d folders", len(folders))
+	}
+	if err := n.SetAside(0, "0", n.copy, open); err != nil {
+		t.Errorf("a state that is safe already: %v", err)
+	}
+	delete(folders, setAsidePrefix+"2")
+	if err := n.SetAside(0, "new", n.copy, open); err != nil {
+		t.Errorf("after a folder was deleted: %v", err)
+	}
+}
