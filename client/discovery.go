@@ -37,6 +37,8 @@ type server struct {
 	region     string                    // of the relay that first listed it
 	ready      atomic.Bool               // by a relay's latest word
 	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
+	// proven says that it is more than a listing, which any host can make up: it has answered, or is at a relay's address.
+	proven atomic.Bool
 
 	// Only discovery touches these.
 	// shards has all that the latest listings of its address gave. Any host can list another's address, so none may replace another.
@@ -115,6 +117,9 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 			continue
 		}
 		server.ready.Store(ready[address])
+		if d.relays[address] != nil {
+			server.proven.Store(true)
+		}
 		for _, shard := range server.shards {
 			for p := shard.first; p < shard.end && int(p) < len(view.holders); p++ {
 				if held := view.holders[p]; len(held) == 0 || held[len(held)-1] != server {

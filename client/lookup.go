@@ -19,6 +19,8 @@ const (
 	// maxCopies is the most hosts asked for one row, so that a region that
 	// refuses everything does not multiply its own load by its size.
 	maxCopies = 4
+	// provenCopies is how many of those, the last, are kept for proven hosts, so that false listings cannot use up all.
+	provenCopies = 2
 	// avoidFor is how long a host that failed or stalled is asked last. After that
 	// one lookup tries it, and the rest follow only if that is answered in time.
 	avoidFor = time.Second
@@ -145,6 +147,13 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 			doubtful = append(doubtful, host)
 		}
 	}
+	if len(before) >= maxCopies-provenCopies {
+		if proven := provenOf(well); len(proven) > 0 {
+			well = proven
+		} else if proven := provenOf(doubtful); len(proven) > 0 {
+			well = proven
+		}
+	}
 	if len(well) == 0 {
 		well = doubtful
 	}
@@ -158,6 +167,11 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 		}
 	}
 	return nil
+}
+
+// provenOf returns those that are proven and ready.
+func provenOf(hosts []*server) []*server {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host *server) bool { return !host.proven.Load() || !host.ready.Load() })
 }
 
 func (l *lookup) send(ctx context.Context, r *request) {
@@ -214,6 +228,9 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 			l.passOn(ctx, r)
 		}
 		return
+	}
+	if !r.host().proven.Load() {
+		r.host().proven.Store(true)
 	}
 	l.patience.learn(time.Since(r.sent), l.heft())
 	if !r.hedged && r.host().avoidUntil.Load() != nil {

@@ -22,6 +22,8 @@ from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
 _random = random.SystemRandom()
 #: The most hosts asked for one row, so that a region that refuses everything does not multiply its own load.
 _MAX_COPIES = 4
+#: How many of those, the last, are kept for proven hosts, so that false listings cannot use up all.
+_PROVEN_COPIES = 2
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _AVOID_FOR = 1.0
 #: A large lookup goes in waves of this size, since a host refuses once too many answers wait for the network.
@@ -175,6 +177,9 @@ class Lookup:
         now = time.monotonic()
         left = [host for host in holders if host not in before] if len(before) < _MAX_COPIES else []
         well = [host for host in left if host.ready and now > host.avoid_until]
+        if len(before) >= _MAX_COPIES - _PROVEN_COPIES:
+            proven = [host for host in left if host.proven and host.ready]
+            well = [host for host in proven if now > host.avoid_until] or proven or well
         choices = well or left or [host for host in self._unreachable if before.count(host) == 1]
         return _random.choice(choices) if choices else None
 
@@ -207,6 +212,7 @@ class Lookup:
                 self._unreachable.add(host)
             self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
+            host.proven = True
             self._patience.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:
                 host.avoid_until = 0

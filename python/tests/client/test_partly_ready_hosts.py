@@ -46,3 +46,23 @@ def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready):
         host.node.close()
         server.stop(None).wait()
     assert (rows.answered == np.isin(table.partitions(ids, PARTITIONS), np.concatenate(ready))).all()
+
+
+def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader):
+    table = reader.table("users")
+    (server, honest), (refuser, false) = serve(table, list(range(PARTITIONS))), serve(table, [])
+
+    def answered(*hosts):
+        for host in hosts:
+            host.ready = True
+        rows = Rows(table, np.arange(1, dtype=np.uint64))
+        routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
+        Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+        return rows.answered.all()
+
+    crowd = [Host(false.node, "europe") for _ in range(300)]
+    outcomes = [answered(honest)] + [answered(honest, *crowd) for _ in range(20)]
+    for each, host in (server, honest), (refuser, false):
+        host.node.close()
+        each.stop(None).wait()
+    assert all(outcomes)

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+type failingHost struct {
+	freshetv1.UnimplementedLookupServiceServer
+	code codes.Code
+}
+
+func (h failingHost) Lookup(context.Context, *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	return nil, status.Error(h.code, "failed")
+}
+
+// listed starts a host, and returns so many ready listings of it.
+func listed(t *testing.T, service freshetv1.LookupServiceServer, count int) (servers []*server) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := grpc.NewServer()
+	freshetv1.RegisterLookupServiceServer(host, service)
+	go host.Serve(listener)
+	t.Cleanup(host.Stop)
+	connection, err := dial(trust.Host, listener.Addr().String(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { connection.Close() })
+	for range count {
+		s := &server{connection: connection}
+		s.ready.Store(true)
+		servers = append(servers, s)
+	}
+	return servers
+}
+
+func lookUpAmong(t *testing.T, servers []*server) error {
+	reader := &Reader{}
+	reader.SetHedge(time.Minute)
+	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
+	_, err := reader.Lookup(t.Context(), "items", []uint64{1})
+	return err
+}
+
+var wholeHost = partlyReadyHost{ready: []uint32{0, 1, 2, 3}}
+
+func TestFalseListingsDoNotCrowdOutAHostThatHasAnswered(t *testing.T) {
+	honest := listed(t, wholeHost, 1)
+	if err := lookUpAmong(t, honest); err != nil {
+		t.Fatal(err)
+	}
+	all := slices.Concat(honest, listed(t, failingHost{code: codes.Unavailable}, 300))
+	for range 20 {
+		if err := lookUpAmong(t, all); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// An overloaded host cancels calls whose requests it has no room for.
+func TestALookupThatAHostCancelsGoesToAnother(t *testing.T) {
+	canceller, other := listed(t, failingHost{code: codes.Canceled}, 1), listed(t, wholeHost, 1)
+	other[0].ready.Store(false) // so that it is asked second
+	if err := lookUpAmong(t, slices.Concat(canceller, other)); err != nil || canceller[0].avoidUntil.Load() == nil {
+		t.Errorf("the first host is avoided until %v, and the error is %v", canceller[0].avoidUntil.Load(), err)
+	}
+}
