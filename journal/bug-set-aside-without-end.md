@@ -5,7 +5,7 @@
 **Found by** a tester of the ports.
 
 **Cause.** A sender's word that it has passed an override is enough, and must be: a region that was cut off hears of it in no other way.
-Each new state of a partition gets a new folder, and every publish makes a new state. So a thief could repeat the lie until the disk was full.
+Each new state of a partition gets a new folder, and every publish makes a new state. So a thief could repeat the lie until the disk was full: between two nodes in one process, 20 lies gave 20 states to write.
 
 **Fix.** A node makes at most eight such folders. After that it refuses the senders that would replace its rows, as it does on a full disk, and status says what to delete.
 It goes on with its other senders.
