@@ -8,4 +8,4 @@
 
 **What was done.** The origin can judge a lost delete, and does so for [a member's own disk](bug-21-returning-disk.md). A salvage could offer it the rows that whole copies lack. That would break the rule, and is not built. Have the trainer delete such rows again.
 
-**Test.** `TestADeleteThatOnlyARegionHasOutlivesARestore`, which is expected to fail. The audit's checker `revived` fails in `restore-aside`, and may in `override-ahead`.
+**Test.** `TestADeleteThatOnlyARegionHasOutlivesARestore`, which is expected to fail. The audit's checker `revived` fails in `restore-aside` and `override-ahead`.

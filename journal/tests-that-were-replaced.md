@@ -18,7 +18,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bug-76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
 | `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bug-67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
 | `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bug-40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
-| `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and CI runs its short twin. |
+| `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and it passes. CI runs its short twin. |
 | `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bug-15-acknowledged-on-one-disk.md) and [17](bug-17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
 | The audit's `restore-host` | It no longer waits for the emptied relays to be ready. | They refuse while their hosts are ahead ([bug 24](bug-24-backward-after-restore.md)). | It asks for less availability. It is stricter about rows: no host is excused from going backward, and what hosts served must come back. |
 | The audit's `newer-folders` | The writers stop while the nodes go back. | Their writes hid lost rows from the count. | Stricter about rows, under less load. |
@@ -27,7 +27,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 
 | test | what changed | why | verdict |
 |---|---|---|---|
-| The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails**, for 125 rows with seed 1: [the bug is open](bug-lost-delete-is-not-made-again.md). |
+| The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails** in both, for 125 and 147 rows with seed 1: [the bug is open](bug-lost-delete-is-not-made-again.md). |
 | `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bug-65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderMendsTheHostsThatItFed` does, and fails without that call. |
 | The watcher in package `group`'s simulation | The check that a machine hears of a term before it leads was removed. | `BeginTerm` is gone. | It now checks that a machine has the entries of earlier terms before it leads. A leader that is announced at its election fails that. |
 | `unconverged`, in the simulation | It skips a relay that the catalog calls removed. | Such a relay is no longer fed ([bug 55](bug-55-forged-catalog.md)). | That took the word of the code under test. The operator's file must now agree. |
