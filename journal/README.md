@@ -120,7 +120,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
+- [Flipping bits at random](random-flips.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
+- [Tests that were replaced](tests-that-were-replaced.md)
 - 1: [Part of a mass delete never reached a region](bug-01-lost-deletes.md)
 - 2: [A mirror that was left wrote old weights over later rows](bug-02-left-mirror-overwrites.md)
 - 3: [Trained rows were never published, while `flush` succeeded](bug-03-unpublished-rows.md)
@@ -169,6 +171,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 45: [After a failover, a follower's feeds grew with every publish](bug-45-follower-memory.md)
 - 46: [One damaged TLS record ended a Python trainer](bug-46-broken-connection.md)
 - 47: [A TorchRec step without a lookup crashed the trainer](bug-47-step-without-lookup.md)
+- 48: [On a thin budget, relays lost their connections and did not get them back](bug-48-thin-budget.md)
 - 49: [A relay that was refilled took twice its rows](bug-49-refill-memory.md)
 - 50: [A relay that started empty stalled its sibling's lookups](bug-50-an-empty-sibling.md)
 - 51: [A relay or host exited at every start once its disk was read-only](bug-51-read-only-disk.md)
@@ -176,30 +179,88 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 53: [A stranger could fill any node's memory](bug-53-unread-refusals.md)
 - 54: [A host's certificate deadlocked every origin node](bug-54-key-updates.md)
 - 55: [Any relay could switch the bound off for good](bug-55-forged-catalog.md)
+- 56: [One receiver's requests took all of its sender's time](bug-56-requests-under-the-lock.md)
 - 57: [Any certificate could fill an origin node's memory](bug-57-unread-answers.md)
 - 58: [One publish with chosen ids hung the origin, and again at each start](bug-58-chosen-ids.md)
 - 59: [A host could hide other nodes from readers, or end their feeds](bug-59-a-host-hides-others.md)
 - 60: [A reader believed a host of any region](bug-60-hosts-of-another-region.md)
+- 61: [A relay that fed a region nothing moved all of a healthy relay's imports](bug-61-verdicts-of-a-stranger.md)
 - 62: [A host could write control codes to the operator's terminal](bug-62-control-codes.md)
 - 63: [A bit that flipped on a row's way into a store was served as published](bug-63-flips-on-the-way.md)
+- 64: [A flipped bit in the index hid a row, and no audit mended it](bug-64-flipped-index.md)
+- 65: [Rows that were wrong under good checksums were served and fed](bug-65-wrong-rows-under-good-checksums.md)
 - 66: [A flipped frontier dropped rows, under a valid proof of freshness](bug-66-flipped-frontier.md)
 - 67: [A flipped version and an election left a region unfed](bug-67-flipped-version-and-election.md)
+- 68: [Some traffic between sites was in no budget](bug-68-uncounted-traffic.md)
+- 69: [Status showed a lowered budget as in force while its senders lacked it](bug-69-unconfirmed-budget.md)
+- 70: [One region's slow link made every region refuse](bug-70-slow-entry.md)
+- 71: [A relay that kept freezing or dropping off took its shard out](bug-71-relays-that-come-and-go.md)
 - 72: [A shard that lost both relays failed lookups, though its plain hosts were ready](bug-72-hosts-without-relays.md)
 - 73: [A reader failed rows that hosts would have answered](bug-73-partly-ready-hosts.md)
+- 74: [An origin node was ready before it had rejoined](bug-74-ready-before-rejoined.md)
 - 75: [Status called the last serving relays "safe to stop"](bug-75-last-relays-safe-to-stop.md)
+- 76: [Idle and dead relays kept their part of the way back](bug-76-the-way-back.md)
+- 77: [An origin node with a slow path was never found if no other had rows for that path](bug-77-slow-path-from-the-only-feeder.md)
+- 78: [`sick-origin` and `sick-relay` failed: a wrong excuse, and trials at the wrong times](bug-78-trials-and-excuses.md)
+- 79: [In a mesh with many relays, one that had been mended stayed sick](bug-79-mended-relay-stays-sick.md)
+- 80: [Siblings that were cut only from each other both refused](bug-80-siblings-cut-apart.md)
+- 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](bug-81-narrow-rows-recover-slowly.md)
+- 82: [With a narrow way back, a region takes minutes to catch up](bug-82-narrow-way-back.md) (open)
 - 83: [With large dense layers, a restarted relay was not ready two minutes after the last fault](bug-83-large-layers.md)
+- [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
+- [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
+- [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
+- [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
-- [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md)
+- [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
+- [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
+- [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
+- [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
+- [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
+- [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
+- [A few places are still under no checksum](bug-flips-that-nothing-checks.md) (open)
+- [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
+- [An edit by hand, outside any step, can be published half done](bug-half-a-hand-edit.md) (open)
+- [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
+- [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
+- [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
+- [An override loses the rows that only a damaged member's log has](bug-log-of-a-damaged-member.md) (open)
+- [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
+- [In a mesh, a relay with a lossy card gets its work back too soon](bug-lossy-relay-passes-its-probe.md) (open)
+- [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)
+- [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
-- [A folder that is newer only by its last write can lose that write](bug-newer-by-one-publish.md) (open)
+- [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
+- [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
+- [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
+- [The loss of one whole group strands the other groups' newest rows](bug-one-group-lost.md) (open)
+- [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
+- [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
+- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md) (open)
+- [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
+- [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
+- [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
+- [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
+- [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
+- [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
+- [Rows that a mirror sent can land after it was left in a long outage](bug-sent-row-lands-late.md) (open)
+- [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
+- [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
+- [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
+- [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
+- [One stolen relay can halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md) (open)
+- [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
+- [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
+- [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
+- [`load_dense` checks only the number of weights that no digest describes](bug-weights-without-a-layout.md) (open)
 - [The members' comparison left out the writers](bug-writers-not-compared.md)
