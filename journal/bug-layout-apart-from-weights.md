@@ -13,7 +13,7 @@ safe, since `load_dense` checks that in the weights themselves.
 
 To put the digest in the weights' own row would need no rule, but every other reader of row 0 takes it for the weights and nothing else.
 
-**Tests.** `test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size`. The helper of `test_unusual_models.py`, which puts many
+**Tests.** `test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size`. The function `load` of `test_unusual_models.py`, which puts many
 layouts in one table, now deletes the digest first.
 
 **Cost.** One read from the origin for each dense table of a mirror. Such a change of layout needs a new table, and so does a change to an integer buffer.
