@@ -28,8 +28,10 @@ A host served it after a restart. With three origin members forged differently, 
 
 - A restart from disk takes one more pass over the rows at both ends.
 - If the values agree, about 10 bytes cross for each 512 rows, and nothing more for a row on the wire. A waiting row whose base the origin has not kept cannot be checked, so it is sent at once, out of its turn.
-- If both of a partition's relays restart, hosts that are serving get no rows until one is verified.
+- If both of a partition's relays restart, hosts that are serving get no rows until one is verified. So it is if one restarts while the other is dead.
+  On a full link that can take so long that they refuse, which is [an open bug](bug-verification-starves-hosts.md).
 - If every member of a group that could lead has restarted, the regions are not fed until a round of digests ends. That round goes eight times as fast: by arithmetic, at most 640 MiB a second for a group.
+- A restarted origin node [passes `/readyz` only after such a round](bug-rolling-restart-withholds-every-member.md).
 - Members that differ with no majority now stop their regions at the bound. `freshet import` reads the origin, so it is refused too: a trainer must publish the rows.
 - `Verify` and `Verified` are new messages. An older sender ignores the first, so upgrade in the [documented order](../docs/guide.md#7-upgrade), or a restarted node waits.
 
