@@ -307,8 +307,8 @@ func (o *origin) ready() error {
 		return err
 	}
 	for _, s := range o.groups.status() {
-		if s.Waiting != "" {
-			return fmt.Errorf("group %d: %s", s.Group, s.Waiting)
+		if why := s.Unready(); why != "" {
+			return fmt.Errorf("group %d: %s", s.Group, why)
 		}
 	}
 	return nil

@@ -98,6 +98,13 @@ func (m *member) anyUncompared(now time.Duration) bool {
 	return found
 }
 
+// roundAwaited reports whether another member has finished no round since it started, and so may not be ready.
+func (m *member) roundAwaited(now time.Duration) bool {
+	return slices.ContainsFunc(m.known.Seats[:], func(s seat) bool {
+		return s.Node != m.name() && m.seated(now, s.Node) && m.answers[s.Node].Digest.Round == 0
+	})
+}
+
 // verdicts is how the other voters' digests stand to a member's.
 type verdicts struct {
 	// vouched: one agrees, and neither has its rows from the other.

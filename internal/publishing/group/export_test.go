@@ -72,3 +72,6 @@ func (m Message) WithFlippedEntry(random *rand.Rand) Message {
 	}
 	return m
 }
+
+// Withheld reports whether the node's member of a group would feed no region if it led.
+func (n *Node) Withheld(group int) bool { return n.groups[group].member.withheld() }

@@ -217,6 +217,11 @@ func (w *watcher) Poll(now time.Duration) group.Condition {
 	return condition
 }
 
+func (w *watcher) HurryDigest() {
+	w.history.counts["hurried rounds"]++
+	w.Ledger.HurryDigest()
+}
+
 func (w *watcher) Audit() {
 	if how := w.differs(); w.history.forged && strings.HasPrefix(how, "it has {") {
 		w.history.violate("%s would mend the regions, and %s", w.process.name, how)

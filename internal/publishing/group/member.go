@@ -176,7 +176,7 @@ func (m *member) tick(now time.Duration) {
 	if m.raft == nil {
 		return
 	}
-	m.poll()
+	m.poll(now)
 	m.releaseEntries()
 	if !m.admitted {
 		return
@@ -213,15 +213,21 @@ func (m *member) releaseEntries() {
 	m.storage.release(done)
 }
 
-func (m *member) poll() {
+func (m *member) poll(now time.Duration) {
 	if m.polling || m.handed.Index == 0 {
 		return
 	}
 	m.polling = true
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
+	hurry := leadership != nil && m.condition.Digesting && m.roundAwaited(now)
 	var condition Condition
-	m.onMachine(func(now time.Duration) { condition = m.machine.Poll(now) }, func(now time.Duration) {
+	m.onMachine(func(now time.Duration) {
+		if hurry {
+			m.machine.HurryDigest()
+		}
+		condition = m.machine.Poll(now)
+	}, func(now time.Duration) {
 		m.polling = false
 		if m.group.member != m {
 			return

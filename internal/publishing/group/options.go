@@ -135,6 +135,8 @@ type Machine interface {
 	// BeginDigest returns an entry that has every member digest its state. The
 	// leader's notes carry the round on, and each Condition shows how it ended.
 	BeginDigest(round uint64) (entry []byte)
+	// HurryDigest says that a member is waiting for the running round to end.
+	HurryDigest()
 	// Audit says that another member has the same state, so copies may be mended from it.
 	Audit()
 	// Freeze must be quick. The slow part is left to the Image.

@@ -22,6 +22,8 @@ type Status struct {
 	Voters  int
 	// Waiting says why the node cannot play its part, and what to do. It is empty if it can.
 	Waiting string
+	// Unverified says that the member awaits a comparison of the rows that it loaded. It votes, but could feed no region.
+	Unverified bool
 	// Comparing says that the members' rows are being compared, or are about to be.
 	Comparing bool
 	// Outvoted counts the times that the node gave up rows which were damaged, or differed from the
@@ -29,6 +31,15 @@ type Status struct {
 	Outvoted   uint64
 	Disputed   bool
 	Divergence string
+}
+
+// Unready says why the group cannot yet spare another node, or is empty. Were the other two restarted
+// while this member is unverified, none would be left that may feed a region.
+func (s Status) Unready() string {
+	if s.Waiting == "" && s.Unverified {
+		return "it is comparing the rows that it loaded with the other members'"
+	}
+	return s.Waiting
 }
 
 // Seats reports whether a node has a seat, as a voter or as a learner.
@@ -54,6 +65,7 @@ func (n *Node) Status(now time.Duration) []Status {
 			if m.leader != 0 && !s.Leading {
 				s.Follows, _ = m.nodeOf(m.leader)
 			}
+			s.Unverified = m.loaded && m.disagreeing == nil
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)

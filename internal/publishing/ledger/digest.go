@@ -12,7 +12,7 @@ const (
 	// stepBytes is about how much one step digests, so that publishes never wait long behind it.
 	stepBytes    = 4 << 20
 	maxRangeBits = 40
-	// urgentSteps is how many steps are taken in a tick while the regions wait for the result.
+	// urgentSteps is how many steps are taken in a tick while the regions or a member wait for the result.
 	urgentSteps = 8
 	// withWriters ends the entry that begins a round in which the writers count too. A member of an
 	// earlier release refuses that entry and sits the round out, where it would otherwise be outvoted.
@@ -33,6 +33,8 @@ type digesting struct {
 	running group.Digest
 	at      int
 	keys    row.Range
+	// hurried says that a member is waiting for the running round. It decides only how many steps a leader proposes.
+	hurried bool
 	// finished is the last round to have covered every key.
 	finished group.Digest
 }
@@ -57,15 +59,18 @@ func (l *Ledger) beginDigest(body []byte) error {
 		if len(body) == 10 {
 			l.running.Sum += l.writers.digest()
 		}
-		l.at, l.keys = 0, row.Range{Bits: int(body[8])}
+		l.at, l.keys, l.hurried = 0, row.Range{Bits: int(body[8])}, false
 	}
 	return nil
 }
 
+// HurryDigest is part of group.Machine.
+func (l *Ledger) HurryDigest() { l.hurried = true }
+
 // nextSteps returns the entries with which a leader carries a round on for one tick.
 func (l *Ledger) nextSteps() [][]byte {
 	steps := [][]byte{{kindStepDigest}}
-	if l.Withheld() {
+	if l.hurried || l.Withheld() {
 		return slices.Repeat(steps, urgentSteps)
 	}
 	return steps

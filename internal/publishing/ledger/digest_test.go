@@ -69,3 +69,16 @@ func TestMembersWhoseWritersDifferHaveDifferentDigests(t *testing.T) {
 		}
 	}
 }
+
+func TestAHurryLastsForOneRound(t *testing.T) {
+	f := newFixture(t)
+	f.Confirm(0)
+	f.HurryDigest()
+	if steps := len(f.nextSteps()); steps != urgentSteps {
+		t.Errorf("a hurried round takes %d steps in a tick", steps)
+	}
+	f.digest(f.BeginDigest(7))
+	if steps := len(f.nextSteps()); steps != 1 {
+		t.Errorf("the next round takes %d steps in a tick", steps)
+	}
+}
