@@ -109,6 +109,9 @@ func (w *world) converge() {
 				return fmt.Sprintf("%s leads %v", leader.name, members)
 			}
 			for _, name := range members {
+				if s := w.machine(name).process.status(h.group); s.Unverified {
+					return fmt.Sprintf("%s has not been compared in group %d: %s", name, h.group, w.excuses(h.group))
+				}
 				if how := w.machine(name).process.watchers[h.group].differs(); how != "" {
 					return fmt.Sprintf("%s differs in group %d: %s", name, h.group, how)
 				}
