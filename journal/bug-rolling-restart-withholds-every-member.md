@@ -12,6 +12,7 @@ The round went at the slow pace of an audit unless the leader itself was withhel
 The leader goes at the urgent pace while any member that is up has finished no round since its start.
 
 **Tests.** `TestARollingRestartLeavesAMemberThatMayFeed`, `TestALeaderHurriesOnlyTheRoundThatAMemberWaitsFor` and `TestAHurryLastsForOneRound`.
+The simulation of the groups now requires that every member has been compared in the end. The case with 1,024 partitions was run again, and no lookup failed. Its bound is too short for CI.
 
 **Cost.** A restarted origin node is ready only after a round, and after the rest of any that was running. By arithmetic a round digests at most 640 MiB a second, so it takes at least 12 minutes for a group of 500 GB.
 Meanwhile all three members digest at that pace, on the lane that applies publishes. The effect on publishes was not measured.
