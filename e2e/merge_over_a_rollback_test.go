@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// After an override the operator rolls the model back. Then an absent member returns with older publishes.
+func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
+	if knownbug.StillFails(t, "the rollback was undone") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	monday := t.TempDir()
+	c.mustCommand("export", monday)
+	survivor, emptied, absent := c.Origins[0], c.Origins[1], c.Origins[2]
+	time.Sleep(time.Second)
+	survivor.Kill()
+	c.publishUsers(newTrainer(trainer.publisher), 6, append(hundredUsers(100), ids[:50]...), ids[50:])
+	emptied.Kill()
+	absent.Kill()
+	c.restartOn(nil, emptied)
+	c.must(survivor.Start())
+	time.Sleep(3 * time.Second)
+	c.overrideOnceRegionsAreSafe()
+	t.Log(c.mustCommand("import", monday, "--writer", "trainer"))
+	all := append(hundredUsers(100), ids...)
+	c.must(c.originHas(c.origin(), trainer, "users", all))
+
+	c.must(absent.Start())
+	time.Sleep(15 * time.Second)
+	if err := c.originHas(c.origin(), trainer, "users", all); err != nil {
+		t.Errorf("the rollback was undone: %v", err)
+	}
+}
+
+// All origin nodes lose power while the leader has a publish that no other node has. Its volume is not mounted at first.
+func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T) {
+	if knownbug.StillFails(t, "the fenced publish came back") {
+		return
+	}
+	plan := smallest()
+	plan.Settings = "cluster: e2e\npartitions: 2\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}"
+	c := start(t, plan)
+	leader, others := c.Origins[0], c.Origins[1:]
+	var cables []*tcpCable
+	for _, node := range c.Origins {
+		cables = append(cables, c.cableTo(node.Address))
+	}
+	c.restartEdited(c.Origins[:1], others[0].Address, cables[1].address, others[1].Address, cables[2].address)
+	c.restartEdited(others, leader.Address, cables[0].address)
+	c.awaitWhole()
+	c.awaitLeading(leader, 1)
+	time.Sleep(3 * time.Second)
+	publisher, err := client.NewPublisher(c.ctx, []string{leader.Address}, "trainer", c.As(trust.Trainer))
+	c.must(err)
+	trainer, ids := newTrainer(publisher), hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	monday := t.TempDir()
+	c.mustCommand("export", monday)
+
+	for _, cable := range cables {
+		cable.setCut(true)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+	defer cancel()
+	bad := client.Batch{Table: "users", IDs: ids[:50], Deletes: ids[50:]}
+	for range 50 {
+		bad.Values = client.Encode(bad.Values, client.FP32, []float32{6, 6, 6, 6})
+	}
+	if _, err := publisher.Publish(ctx, bad); err == nil {
+		t.Fatal("one node acknowledged a publish")
+	}
+	for _, node := range c.Origins {
+		node.Kill()
+	}
+	c.startAll(others...)
+	publisher.Close()
+	for _, cable := range cables {
+		cable.setCut(false)
+	}
+	volume := leader.Data + ".unmounted"
+	c.must(os.Rename(leader.Data, volume))
+	c.must(leader.Start())
+	c.awaitWhole()
+	c.awaitReadyz(leader)
+	t.Log(c.mustCommand("import", monday, "--writer", "trainer"))
+	c.must(c.originHas(c.origin(), trainer, "users", ids))
+
+	c.must(leader.Stop())
+	c.must(errors.Join(os.RemoveAll(leader.Data), os.Rename(volume, leader.Data)))
+	c.must(leader.Start())
+	time.Sleep(15 * time.Second)
+	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
+		t.Errorf("the fenced publish came back: %v", err)
+	}
+	if rows := c.awaitUsers(c.Hosts[0], ids); !rows.Found[99] {
+		t.Errorf("a host serves the fenced trainer's publish: row 0 is %x, and row 99 is gone", rows.Value(0))
+	}
+}
