@@ -10,10 +10,7 @@ import (
 )
 
 // Each region has lost one relay, and is served and fed through the other. Then the origin loses power.
-func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing.T) {
-	if knownbug.StillFails(t, "nothing is published after the loss of power") {
-		return
-	}
+func losePowerWhileEachRegionLacksARelay(t *testing.T) (cluster, *trainer) {
 	plan := smallest()
 	plan.Regions, plan.Copies = []string{"europe", "asia"}, 0
 	c := start(t, plan)
@@ -25,9 +22,24 @@ func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing
 		node.Kill()
 	}
 	c.startAll(c.Origins...)
+	return c, trainer
+}
+
+func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing.T) {
+	if knownbug.StillFails(t, "nothing is published after the loss of power") {
+		return
+	}
+	c, trainer := losePowerWhileEachRegionLacksARelay(t)
 	ctx, cancel := context.WithTimeout(c.ctx, 25*time.Second)
 	defer cancel()
 	if _, err := trainer.publisher.Publish(ctx, client.Batch{Table: "users", IDs: []uint64{777777}, Values: make([]byte, 16)}); err != nil {
 		t.Errorf("nothing is published after the loss of power: %v", err)
 	}
+}
+
+func TestStatusSaysThatARestartedOriginWaitsForARegion(t *testing.T) {
+	c, trainer := losePowerWhileEachRegionLacksARelay(t)
+	c.awaitStatus("Start or replace the missing relays of any one region")
+	c.must(c.Relays["asia"][0].Start())
+	c.train(trainer)
 }

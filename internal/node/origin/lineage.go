@@ -66,6 +66,7 @@ func (o *origin) checkAgainstRegions(ctx context.Context) {
 		} else if heardAt == 0 {
 			heardAt = clock.Now()
 		}
+		o.noRegionWhole.Store(heardAt == 0)
 		all := true
 		o.groups.do(func(node *group.Node, _ time.Duration) {
 			for number, l := range o.ledgers {
@@ -80,6 +81,11 @@ func (o *origin) checkAgainstRegions(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// awaitsRegion reports whether a group is held up by missing relays, for longer than any start takes.
+func (o *origin) awaitsRegion(number int) bool {
+	return !o.checked[number].Load() && o.noRegionWhole.Load() && clock.Now() >= time.Duration(o.hearingUntil.Load())
 }
 
 // hearRelays ends the wait that follows a start as soon as every relay has made its claims, and the groups have looked at them.

@@ -52,6 +52,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		}
 		if s.Leading {
 			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())
+			g.AwaitsRegion = o.awaitsRegion(s.Group)
 		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")

@@ -95,6 +95,8 @@ type origin struct {
 	hearingUntil atomic.Int64
 	// checked has group.Node.Checked for each group; see checkAgainstRegions.
 	checked []atomic.Bool
+	// noRegionWhole says that every region has a relay which has made no claim since the start.
+	noRegionWhole atomic.Bool
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 }

@@ -15,9 +15,10 @@ import (
 )
 
 var (
-	noCluster    = problem{"no_cluster", critical}
-	originBehind = problem{"origin_behind", critical}
-	otherCluster = problem{"other_cluster", critical}
+	noCluster       = problem{"no_cluster", critical}
+	originBehind    = problem{"origin_behind", critical}
+	originUnchecked = problem{"origin_unchecked", critical}
+	otherCluster    = problem{"other_cluster", critical}
 )
 
 func idOf(origin *report.ReportResponse) clusterid.ID {
@@ -123,6 +124,16 @@ func (m *merger) warnOfRelaysAhead() {
 		m.warn(originBehind, relay, "holds publishes that the origin has lost, in groups %s, and is not fed. "+
 			"Once two relays say so, nothing is published. If the origin is on old folders, restart it on the newest. If those are gone, "+
 			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", strings.Join(numbers, ", "))
+	}
+}
+
+func (m *merger) warnOfUncheckedGroups() {
+	for _, origin := range m.origins {
+		if slices.ContainsFunc(origin.Groups, (*report.Group).GetAwaitsRegion) {
+			m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has restarted whole, and only a region can show "+
+				"that it is not on a backup, but each has a relay that has not connected since. Start or replace the missing relays of any one region")
+			return
+		}
 	}
 }
 

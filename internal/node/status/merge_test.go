@@ -125,6 +125,7 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 		"relay_silent":                  func(s *scene) { s.relays = s.relays[:1] },
 		"region_silent":                 func(s *scene) { s.relays = nil },
 		"no_leader origin_down":         func(s *scene) { s.origins = slices.Delete(s.origins, 1, 2) },
+		"origin_unchecked":              func(s *scene) { s.origins[0].Groups[0].AwaitsRegion = true },
 		"member_waiting":                func(s *scene) { s.origins[0].Groups[0].Waiting = "catching up" },
 		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].SetAside = []string{"in a folder"} },
 		"budgets_differ":                func(s *scene) { s.origins[2].Sender.Links[0].BudgetBitsPerSecond = 20e6 },

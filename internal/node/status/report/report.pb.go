@@ -821,6 +821,8 @@ type Group struct {
 	Follows string `protobuf:"bytes,30,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The relays that this leader does not feed, because they hold publishes that it has lost.
 	RelaysAhead []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
+	// This leader takes no publish, because its group has restarted whole and every region has a relay that has not spoken since.
+	AwaitsRegion bool `protobuf:"varint,41,opt,name=awaits_region,json=awaitsRegion,proto3" json:"awaits_region,omitempty"`
 	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
 	SetAside      []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -925,6 +927,13 @@ func (x *Group) GetRelaysAhead() []string {
 		return x.RelaysAhead
 	}
 	return nil
+}
+
+func (x *Group) GetAwaitsRegion() bool {
+	if x != nil {
+		return x.AwaitsRegion
+	}
+	return false
 }
 
 func (x *Group) GetSetAside() []string {
@@ -1695,7 +1704,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xbb\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xe0\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1708,7 +1717,8 @@ const file_report_proto_rawDesc = "" +
 	"divergence\x18\b \x01(\tR\n" +
 	"divergence\x12\x18\n" +
 	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
-	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12\x1b\n" +
+	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12#\n" +
+	"\rawaits_region\x18) \x01(\bR\fawaitsRegion\x12\x1b\n" +
 	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
