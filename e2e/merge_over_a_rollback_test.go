@@ -9,14 +9,10 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // After an override the operator rolls the model back. Then an absent member returns with older publishes.
 func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
-	if knownbug.StillFails(t, "the rollback was undone") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
 	c.publishUsers(trainer, 1, ids, nil)
@@ -39,15 +35,13 @@ func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
 	c.must(absent.Start())
 	time.Sleep(15 * time.Second)
 	if err := c.originHas(c.origin(), trainer, "users", all); err != nil {
-		t.Errorf("the rollback was undone: %v", err)
+		t.Fatalf("the rollback was undone: %v", err)
 	}
+	c.awaitStatus(`aside-group-\d-\S+: \d+ rows may be newer there or at the origin`)
 }
 
 // All origin nodes lose power while the leader has a publish that no other node has. Its volume is not mounted at first.
 func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T) {
-	if knownbug.StillFails(t, "the fenced publish came back") {
-		return
-	}
 	plan := smallest()
 	plan.Settings = "cluster: e2e\npartitions: 2\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}"
 	c := start(t, plan)

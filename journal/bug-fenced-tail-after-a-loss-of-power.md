@@ -1,9 +1,15 @@
-# A fenced trainer's last publish comes back after a loss of power
+# A fenced trainer's last publish came back after a loss of power
 
-**Open.** All origin nodes lose power while the leader has a publish that no other node has. It starts on an empty folder, and the trainer is fenced. When its folder returns, that publish is merged over acknowledged rows.
+**How it showed.** All origin nodes lost power while the leader had a publish that no other node had. It started on an empty folder, and the operator fenced the trainer and rolled back. When the folder returned, that publish was merged over acknowledged rows.
 
 **Found by.** A tester of rescues.
 
-**Cause.** After a restart of all voters [no election makes a tail void](bug-fenced-tail-comes-back.md), and a merge knows no writers.
+**Cause.** After a restart of all voters [no election makes a tail void](bug-fenced-tail-comes-back.md), since they [may be on backups](bug-newer-by-one-publish.md). And a merge knew no writers.
 
-**Test.** `TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower`, which is expected to fail.
+**Fix.** A group remembers the last version at which a writer was replaced. If that is after the fork, and no override is, every row that a merge or a salvage would have taken is in doubt. The folder stays, and status says so.
+
+**Tests.** `TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower`, and cases in the ledger's table of verdicts.
+
+**Cost.** The logs cannot tell this case from a restore. So if a trainer has restarted onto a restored origin that was not overridden, the operator has to take the lost rows with `--doubtful take`. Checkpoints have a new field.
+
+**Left.** After an override a tail is still merged whole, unless there has been [an import](bug-merge-undoes-a-rollback.md).

@@ -55,6 +55,7 @@ with the origin's bound and shapes, and the region's real relays.
 
 `salvage` merges its folders by version. The import deletes nothing. The leader finds the fork of the two histories, and takes a row only if it changed after the fork
 and the origin has not written it since. Where it cannot tell, it keeps its own and says so.
+It cannot tell after [an import](bug-merge-undoes-a-rollback.md), or after [a fence with no override](bug-fenced-tail-after-a-loss-of-power.md).
 
 ## The operator's procedure
 

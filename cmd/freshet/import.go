@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
@@ -99,5 +101,21 @@ func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if err := c.markImport(ctx); err != nil {
+		return nil, err
+	}
 	return client.NewPublisher(ctx, c.Origin, c.Writer, c.dialOption)
+}
+
+// markImport tells every group that the operator has chosen its rows, so that no older ones are merged over them unasked.
+func (c *importCommand) markImport(ctx context.Context) error {
+	for {
+		mark, err := client.NewPublisher(ctx, c.Origin, ledger.ImportMark, c.dialOption)
+		if err == nil {
+			return mark.Close()
+		}
+		if !errors.Is(err, client.ErrFenced) || ctx.Err() != nil { // another import may begin at the same moment
+			return err
+		}
+	}
 }

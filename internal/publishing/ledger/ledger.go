@@ -206,7 +206,10 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	switch version = next; {
 	case len(p.writer) == 0:
 	case kind == kindOpen:
-		err = l.writers.open(p, next)
+		before := l.writers.byName[string(p.writer)]
+		if err = l.writers.open(p, next); err == nil {
+			l.setChanges(l.changes.afterOpen(next, p.writer, before != nil && before.Epoch < p.Epoch))
+		}
 	default:
 		version, err = l.writers.admit(p, next)
 	}

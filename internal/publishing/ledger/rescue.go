@@ -63,7 +63,12 @@ type changes struct {
 	Rewritten row.Version `json:",omitempty"`
 	// Rescues covers the versions that rescues gave. Such a version says when a row came back, and not how new it is.
 	Rescues []versionSpan `json:",omitempty"`
+	// Imported is the version at which the last import began, and Fenced the last at which a writer was replaced.
+	Imported, Fenced row.Version `json:",omitempty"`
 }
+
+// ImportMark is a writer that never publishes. An import of anything but a salvage opens it in every group before it compares.
+const ImportMark = "freshet-import-began"
 
 type versionSpan struct{ First, Last row.Version }
 
@@ -92,6 +97,23 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 		c.Written = version
 	}
 	return c
+}
+
+func (c changes) afterOpen(version row.Version, writer []byte, replaced bool) changes {
+	if string(writer) == ImportMark {
+		c.Imported = version
+	} else if replaced {
+		c.Fenced = version
+	}
+	return c
+}
+
+// mayHaveRejected reports whether the group may have turned down another history's changes without writing their rows.
+//
+// An import leaves no trace in the rows that it found right, or rightly absent. And unless an override has gone on without
+// the other history, that may be a tail which was never published, and whose writer has been fenced since.
+func (c changes) mayHaveRejected(fork, lastOverride row.Version) bool {
+	return c.Imported > fork || c.Fenced > fork && lastOverride <= fork
 }
 
 func (c changes) afterDelete(version row.Version) changes {
@@ -151,6 +173,9 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 		}
 		judgements[n] = l.currentChanges().judge(rows, table, alone, r, forks[i])
+		if from.Highest != 0 && judgements[n].Verdict == Lost && l.currentChanges().mayHaveRejected(forks[i], rows.Restamped) {
+			judgements[n].Verdict = Doubtful
+		}
 		held.RUnlock()
 		// A new cluster's versions are all later, though its rows may be from an older export.
 		if from.Highest == 0 && judgements[n].Verdict == Superseded {

@@ -75,6 +75,9 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 			}
 		}
 	}
+	open := func(writer string, epoch uint64) func(fixture) {
+		return func(f fixture) { f.mustApply(OpenEntry(after, Stamp{Writer: writer, Epoch: epoch})) }
+	}
 	otherTable := row.NewTable("other", row.FP32, 1)
 	type steps = []func(fixture)
 	for name, c := range map[string]struct {
@@ -104,6 +107,11 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		"given its own bytes since":                      {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Superseded},
 		"other rows were given their own bytes":          {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(table, 10), reload}, want: Lost},
 		"many of another table were":                     {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(otherTable, maxLeftAlone+1), reload}, want: Lost},
+		"an import has begun since":                      {since: steps{override, open(ImportMark, 1<<62), reload}, want: Doubtful},
+		"an import came before the fork":                 {shared: steps{open(ImportMark, 1)}, want: Lost},
+		"a writer has been fenced since":                 {shared: steps{open("a", 1)}, since: steps{open("a", 2), reload}, want: Doubtful},
+		"a writer was reopened after an override":        {shared: steps{open("a", 1)}, since: steps{override, open("a", 1<<62)}, want: Lost},
+		"a new writer has been opened since":             {shared: steps{open("a", 1)}, since: steps{open("b", 2)}, want: Lost},
 		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
 		"written after another salvage":                  {since: steps{rescue, write(after, id, 1)}, want: Superseded},
 	} {
