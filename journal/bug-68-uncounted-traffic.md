@@ -25,8 +25,7 @@ Without root: `TestCallersWithoutAConnectionAreChargedFor`, `TestACallerIsPlaced
 
 **Cost.** A new setting, `networks`. Commands, scrapes and probes that used to work across a link are refused. A listed relay that is down costs each origin node 1.1 kbit/s.
 
-**What it leaves.** A caller outside every given network, and outside the subnets of the listed nodes, is served. Plain hosts have no file, and place nobody; a `Reader` finds them through a relay, which does.
-What a refused caller sends, about 2 KB a try, is in no budget, since it is not a node.
+**What it leaves.** [Callers that nothing places, and the tries of refused ones,](bug-callers-in-no-budget.md) are in no budget. [Plain hosts](bug-hosts-refuse-no-other-site.md) at first placed nobody.
 
 **Not chosen.** A site in the client's certificate: the folder is copied to wherever the command is run. Charging a client's calls to the link: that cannot count what the client sends.
 Placing a caller by the nearest address: a trainer that was placed wrongly could not publish.

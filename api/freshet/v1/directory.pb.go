@@ -244,7 +244,9 @@ type DescribeRequest struct {
 	// Has an origin node or relay answer with no tables, and so even before it knows them.
 	WithoutTables bool `protobuf:"varint,30,opt,name=without_tables,json=withoutTables,proto3" json:"without_tables,omitempty"`
 	// Has a relay list only itself and the hosts that it feeds. For callers that ask every relay.
-	OnlyOwnHosts  bool `protobuf:"varint,75,opt,name=only_own_hosts,json=onlyOwnHosts,proto3" json:"only_own_hosts,omitempty"`
+	OnlyOwnHosts bool `protobuf:"varint,75,opt,name=only_own_hosts,json=onlyOwnHosts,proto3" json:"only_own_hosts,omitempty"`
+	// Has a relay say where each site's machines are.
+	WithSites     bool `protobuf:"varint,76,opt,name=with_sites,json=withSites,proto3" json:"with_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *DescribeRequest) GetOnlyOwnHosts() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetWithSites() bool {
+	if x != nil {
+		return x.WithSites
+	}
+	return false
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -333,7 +342,9 @@ type DescribeResponse struct {
 	// On a relay, the region's hosts, and its relays that serve. It has those of other
 	// shards from their relays, so ask every relay if some may be unable to reach each other.
 	// On a host, the host itself.
-	Hosts         []*Host `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts []*Host `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// On a relay, if asked for. By these a host refuses the callers that the relay would.
+	Sites         []*Site `protobuf:"bytes,76,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +484,76 @@ func (x *DescribeResponse) GetHosts() []*Host {
 	return nil
 }
 
+func (x *DescribeResponse) GetSites() []*Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// Site says where a site's machines are, as prefixes such as "10.1.0.0/16".
+type Site struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As the configuration gives them.
+	Networks []string `protobuf:"bytes,2,rep,name=networks,proto3" json:"networks,omitempty"`
+	// Those of its origin nodes or relays.
+	Subnets       []string `protobuf:"bytes,3,rep,name=subnets,proto3" json:"subnets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Site) Reset() {
+	*x = Site{}
+	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Site) ProtoMessage() {}
+
+func (x *Site) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Site.ProtoReflect.Descriptor instead.
+func (*Site) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Site) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Site) GetNetworks() []string {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
+func (x *Site) GetSubnets() []string {
+	if x != nil {
+		return x.Subnets
+	}
+	return nil
+}
+
 type Table struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -493,7 +574,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +586,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +599,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Table) GetName() string {
@@ -577,7 +658,7 @@ type Grid struct {
 
 func (x *Grid) Reset() {
 	*x = Grid{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +670,7 @@ func (x *Grid) String() string {
 func (*Grid) ProtoMessage() {}
 
 func (x *Grid) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +683,7 @@ func (x *Grid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grid.ProtoReflect.Descriptor instead.
 func (*Grid) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grid) GetStep() float64 {
@@ -637,7 +718,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +730,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +743,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetName() string {
@@ -726,7 +807,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[5]
+	mi := &file_freshet_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +819,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[5]
+	mi := &file_freshet_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +832,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Host) GetName() string {
@@ -801,11 +882,13 @@ var File_freshet_v1_directory_proto protoreflect.FileDescriptor
 const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1afreshet/v1/directory.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x83\x01\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa2\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rwithout_hosts\x18\x01 \x01(\bR\fwithoutHosts\x12%\n" +
 	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\x12$\n" +
-	"\x0eonly_own_hosts\x18K \x01(\bR\fonlyOwnHosts\"\xaa\x04\n" +
+	"\x0eonly_own_hosts\x18K \x01(\bR\fonlyOwnHosts\x12\x1d\n" +
+	"\n" +
+	"with_sites\x18L \x01(\bR\twithSites\"\xd2\x04\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
@@ -825,7 +908,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	" \x03(\v2\x11.freshet.v1.TableR\x06tables\x12*\n" +
 	"\aorigins\x18\v \x03(\v2\x10.freshet.v1.NodeR\aorigins\x12(\n" +
 	"\x06relays\x18\f \x03(\v2\x10.freshet.v1.NodeR\x06relays\x12&\n" +
-	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\"\xda\x01\n" +
+	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\x12&\n" +
+	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\"P\n" +
+	"\x04Site\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bnetworks\x18\x02 \x03(\tR\bnetworks\x12\x18\n" +
+	"\asubnets\x18\x03 \x03(\tR\asubnets\"\xda\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.freshet.v1.FormatR\x06format\x12\x1c\n" +
@@ -895,7 +983,7 @@ func file_freshet_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_freshet_v1_directory_proto_goTypes = []any{
 	(Role)(0),                   // 0: freshet.v1.Role
 	(Format)(0),                 // 1: freshet.v1.Format
@@ -903,31 +991,33 @@ var file_freshet_v1_directory_proto_goTypes = []any{
 	(Transition)(0),             // 3: freshet.v1.Transition
 	(*DescribeRequest)(nil),     // 4: freshet.v1.DescribeRequest
 	(*DescribeResponse)(nil),    // 5: freshet.v1.DescribeResponse
-	(*Table)(nil),               // 6: freshet.v1.Table
-	(*Grid)(nil),                // 7: freshet.v1.Grid
-	(*Node)(nil),                // 8: freshet.v1.Node
-	(*Host)(nil),                // 9: freshet.v1.Host
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*Site)(nil),                // 6: freshet.v1.Site
+	(*Table)(nil),               // 7: freshet.v1.Table
+	(*Grid)(nil),                // 8: freshet.v1.Grid
+	(*Node)(nil),                // 9: freshet.v1.Node
+	(*Host)(nil),                // 10: freshet.v1.Host
+	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
 }
 var file_freshet_v1_directory_proto_depIdxs = []int32{
 	0,  // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
-	10, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
-	10, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
-	6,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
-	8,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
-	8,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
-	9,  // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
-	1,  // 7: freshet.v1.Table.format:type_name -> freshet.v1.Format
-	2,  // 8: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
-	7,  // 9: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
-	3,  // 10: freshet.v1.Node.transition:type_name -> freshet.v1.Transition
-	4,  // 11: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
-	5,  // 12: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
+	11, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
+	7,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
+	9,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
+	9,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
+	10, // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
+	6,  // 7: freshet.v1.DescribeResponse.sites:type_name -> freshet.v1.Site
+	1,  // 8: freshet.v1.Table.format:type_name -> freshet.v1.Format
+	2,  // 9: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
+	8,  // 10: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
+	3,  // 11: freshet.v1.Node.transition:type_name -> freshet.v1.Transition
+	4,  // 12: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
+	5,  // 13: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_directory_proto_init() }
@@ -941,7 +1031,7 @@ func file_freshet_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_directory_proto_rawDesc), len(file_freshet_v1_directory_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,9 @@ func (p *Port) refuseElsewhere(conn *net.TCPConn, first [3]byte) error {
 	}
 	reason := fmt.Errorf("its address is in site %q, and its calls would cross the link outside the budget: run it in this site, or correct `networks` in the configuration", site)
 	p.guard.refused(conn.RemoteAddr().String(), reason)
-	p.Charge(site, refusalBytes)
+	if p.Charge != nil {
+		p.Charge(site, refusalBytes)
+	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
 	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && sayOtherSite(conn, first) == nil {
 		time.Sleep(refusalPatience) // a reset now could overtake the refusal

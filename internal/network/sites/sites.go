@@ -25,6 +25,8 @@ type Site struct {
 	Networks []netip.Prefix
 	// Nodes has the HOST:PORT of its origin nodes or relays.
 	Nodes []string
+	// Subnets has those of nodes whose addresses have been looked up already.
+	Subnets []netip.Prefix
 }
 
 // Map places callers. It is safe for concurrent use.
@@ -36,7 +38,11 @@ type Map struct {
 }
 
 // table has the networks that the configuration gives, and the subnets of the nodes that it lists.
-type table struct{ given, subnets []network }
+type table struct {
+	given, subnets []network
+	// resolved is the same by site.
+	resolved []Site
+}
 
 type network struct {
 	netip.Prefix
@@ -72,14 +78,30 @@ func (m *Map) Run(ctx context.Context) {
 	}
 }
 
+// Resolved returns the sites with Subnets in place of Nodes. Another Map of this site that is
+// Set to them places callers alike, and looks up no name. The caller must not change them.
+func (m *Map) Resolved() []Site { return m.table.Load().resolved }
+
 func (m *Map) refresh(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
-	defer cancel()
-	next, ownKnown := &table{}, true
-	for _, site := range *m.sites.Load() {
+	next := &table{resolved: m.resolve(ctx)}
+	for _, site := range next.resolved {
 		for _, prefix := range site.Networks {
 			next.given = append(next.given, network{prefix, site.Name})
 		}
+		for _, prefix := range site.Subnets {
+			next.subnets = append(next.subnets, network{prefix, site.Name})
+		}
+	}
+	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
+	m.table.Store(next)
+}
+
+func (m *Map) resolve(ctx context.Context) (resolved []Site) {
+	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
+	defer cancel()
+	ownKnown := true
+	for _, site := range *m.sites.Load() {
+		subnets := slices.Clone(site.Subnets)
 		for _, node := range site.Nodes {
 			host, _, _ := net.SplitHostPort(node)
 			addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
@@ -87,15 +109,19 @@ func (m *Map) refresh(ctx context.Context) {
 				ownKnown = false
 			}
 			for _, address := range addresses {
-				next.subnets = append(next.subnets, network{subnetOf(address), site.Name})
+				if subnet := subnetOf(address); !slices.Contains(subnets, subnet) {
+					subnets = append(subnets, subnet)
+				}
 			}
 		}
+		resolved = append(resolved, Site{Name: site.Name, Networks: site.Networks, Subnets: subnets})
 	}
 	if !ownKnown { // the missing node may share its subnet with another site's
-		next.subnets = nil
+		for i := range resolved {
+			resolved[i].Subnets = nil
+		}
 	}
-	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
-	m.table.Store(next)
+	return resolved
 }
 
 // subnetOf returns a network so small that it will hardly span two sites.

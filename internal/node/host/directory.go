@@ -20,7 +20,9 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -64,6 +66,8 @@ type directory struct {
 	doubt chan struct{}
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
+	// sites places callers as the last relay to answer does.
+	sites *sites.Map
 
 	mu      sync.Mutex
 	trouble error
@@ -79,6 +83,7 @@ func newDirectory(options Options, folder disk.FS) *directory {
 		region: options.Region, credentials: options.Security.Credentials, folder: folder, log: options.Log, given: strings.Split(options.Relay, ","),
 		wrong:   map[string]wrongAnswer{},
 		doubt:   make(chan struct{}, 1),
+		sites:   sites.NewMap(options.Region),
 		trouble: errors.New("none has answered yet"),
 	}
 	d.addRelays(d.given...)
@@ -108,6 +113,8 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 			description, err := d.askRelay(ctx, address)
 			if err == nil {
 				d.setTrouble(nil)
+				d.sites.Set(config.DescribedSites(description.Sites))
+				description.Sites = nil // clients need not hear of them
 				d.description.Store(description)
 				return description, nil
 			}
@@ -180,7 +187,7 @@ func (d *directory) rememberRelays(confirmed bool) {
 	d.remembered = addresses
 }
 
-// refresh takes the tables and the relays from a relay of the host's cluster.
+// refresh takes the tables, the relays and the sites from a relay of the host's cluster.
 // It asks in a random order, so that one whose news is old cannot hold the host back for long.
 func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 	for _, i := range rand.Perm(len(d.relays)) {
@@ -193,6 +200,7 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 		if own != clusterid.None && !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
+		d.sites.Set(config.DescribedSites(told.Sites))
 		next.Tables, next.Relays = told.Tables, told.Relays
 		d.description.Store(next)
 		d.setTrouble(outdated(next, told))
@@ -255,7 +263,7 @@ func (d *directory) call(ctx context.Context, address string) (*freshetv1.Descri
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true})
+	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true, WithSites: true})
 	switch {
 	case trust.Misdirected(err):
 		return nil, fmt.Errorf("%s: %w: %w", address, err, errWrongRelay)

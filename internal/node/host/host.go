@@ -120,7 +120,7 @@ func advertised(chosen, bound string) (string, error) {
 
 // serve keeps feeds and lookups going until the host has drained.
 func (h *host) serve(stop context.Context) error {
-	h.port.CheckCluster = h.checkCluster
+	h.port.CheckCluster, h.port.Sites = h.checkCluster, h.directory.sites
 	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
 	h.lookups.Register(h.port, h.name)
 

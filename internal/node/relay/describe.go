@@ -45,6 +45,9 @@ func (r *relay) describeCluster(request *freshetv1.DescribeRequest) (*freshetv1.
 		return nil, errNoCatalog
 	}
 	r.node.Cluster.Describe(description)
+	if request.WithSites {
+		description.Sites = config.DescribeSites(r.sites.Resolved())
+	}
 	return description, nil
 }
 

@@ -55,17 +55,19 @@ TRANSITION_JOINING: Transition
 TRANSITION_LEAVING: Transition
 
 class DescribeRequest(_message.Message):
-    __slots__ = ("without_hosts", "without_tables", "only_own_hosts")
+    __slots__ = ("without_hosts", "without_tables", "only_own_hosts", "with_sites")
     WITHOUT_HOSTS_FIELD_NUMBER: _ClassVar[int]
     WITHOUT_TABLES_FIELD_NUMBER: _ClassVar[int]
     ONLY_OWN_HOSTS_FIELD_NUMBER: _ClassVar[int]
+    WITH_SITES_FIELD_NUMBER: _ClassVar[int]
     without_hosts: bool
     without_tables: bool
     only_own_hosts: bool
-    def __init__(self, without_hosts: bool = ..., without_tables: bool = ..., only_own_hosts: bool = ...) -> None: ...
+    with_sites: bool
+    def __init__(self, without_hosts: bool = ..., without_tables: bool = ..., only_own_hosts: bool = ..., with_sites: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts")
+    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts", "sites")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     SITE_FIELD_NUMBER: _ClassVar[int]
@@ -81,6 +83,7 @@ class DescribeResponse(_message.Message):
     ORIGINS_FIELD_NUMBER: _ClassVar[int]
     RELAYS_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
+    SITES_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: Role
     site: str
@@ -96,7 +99,18 @@ class DescribeResponse(_message.Message):
     origins: _containers.RepeatedCompositeFieldContainer[Node]
     relays: _containers.RepeatedCompositeFieldContainer[Node]
     hosts: _containers.RepeatedCompositeFieldContainer[Host]
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ...) -> None: ...
+    sites: _containers.RepeatedCompositeFieldContainer[Site]
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ...) -> None: ...
+
+class Site(_message.Message):
+    __slots__ = ("name", "networks", "subnets")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    NETWORKS_FIELD_NUMBER: _ClassVar[int]
+    SUBNETS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    networks: _containers.RepeatedScalarFieldContainer[str]
+    subnets: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., networks: _Optional[_Iterable[str]] = ..., subnets: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Table(_message.Message):
     __slots__ = ("name", "format", "dimension", "retired", "precision", "grid")

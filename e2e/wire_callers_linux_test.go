@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/window"
+)
+
+// startHost adds a plain host to Europe, and waits until it is ready.
+func (r *wireRig) startHost() *wireNode {
+	relays := r.addresses(r.in("europe"))
+	r.add("host", "europe", "europe-host", "0/1")
+	host := r.nodes[len(r.nodes)-1]
+	host.Environment = []string{"FRESHET_TLS=" + filepath.Join(r.folder, "certs", "host", "europe")}
+	host.Command = []string{
+		plainBinary, "host", "--name", host.name, "--data", filepath.Join(r.folder, host.name), "--region", "europe", "--shard", host.shard,
+		"--listen", host.Machine.Address, "--relay", strings.Join(relays, ","),
+	}
+	r.must(host.Start())
+	r.await(func(status *freshetv1.StatusResponse) error {
+		if int(status.Regions[0].HostsReady) <= len(relays) {
+			return fmt.Errorf("%s is not ready: %v", host.name, status.Warnings)
+		}
+		return nil
+	})
+	return host
+}
+
+// probe returns a node's whole answer to a probe from some machine.
+func (r *wireRig) probe(from *network.Machine, node *wireNode) (string, error) {
+	connection, err := from.Dial(r.ctx, node.Machine.Address)
+	if err != nil {
+		return "", err
+	}
+	defer connection.Close()
+	if _, err := io.WriteString(connection, "GET /readyz HTTP/1.0\r\n\r\n"); err != nil {
+		return "", err
+	}
+	answer := make([]byte, 1024)
+	length, err := connection.Read(answer)
+	return string(answer[:length]), err
+}
+
+func TestAPlainHostRefusesACallerOfAnotherSite(t *testing.T) {
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
+	host := r.startHost()
+	for site, want := range map[string]string{wireOrigin: "run this in its site", "europe": "200 OK"} {
+		machine, err := r.wan.AddMachine(site)
+		r.must(err)
+		// On a busy machine a refusal may come too late to be heard.
+		var answer string
+		for try := 0; try < 10 && answer == ""; try++ {
+			answer, err = r.probe(machine, host)
+		}
+		if !strings.Contains(answer, want) {
+			t.Errorf("a caller in %s got %q, %v, and should get %q", site, answer, err, want)
+		}
+	}
+}
+
+// A job in the training site keeps trying a host in Europe. The host has no share of the link to charge its refusals to.
+func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
+	if knownbug.StillFails(t, `while a caller kept trying, europe>training was over its budget`) {
+		return
+	}
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
+	host, back := r.startHost(), wireToEurope.Reverse()
+	machine, err := r.wan.AddMachine(wireOrigin)
+	r.must(err)
+
+	began := r.now()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.verdict(back, began).AtLeast <= 1; {
+		var tries sync.WaitGroup
+		for range 100 {
+			tries.Go(func() { _, _ = r.probe(machine, host) })
+		}
+		tries.Wait()
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.checkBudget("while a caller kept trying", back, began)
+}
+
+// As in TestAnExportFromAnotherSiteStaysWithinTheBudget, but the operator's machine is in no relay's subnet, and the file has no `networks`.
+func TestAnExportFromAMachineThatNothingPlacesStaysWithinTheBudget(t *testing.T) {
+	if knownbug.StillFails(t, `during the export, training>europe was over its budget`) {
+		return
+	}
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
+	r.fill(wireToEurope, 2*time.Minute)
+	machine := r.in("europe")[0].Machine
+	subnet, err := netip.MustParseAddrPort(machine.Address).Addr().Prefix(24)
+	r.must(err)
+	for subnet.Contains(netip.MustParseAddrPort(machine.Address).Addr()) {
+		machine, err = r.wan.AddMachine("europe")
+		r.must(err)
+	}
+
+	began := r.now()
+	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	export := exec.CommandContext(ctx, plainBinary, "export", filepath.Join(r.folder, "snapshot"), "--config", r.fileOf(r.nodes[0]))
+	export.Env = append(export.Environ(), "FRESHET_TLS="+filepath.Join(r.folder, "certs", "operator"))
+	r.must(machine.Start(export))
+	t.Logf("the export ended with the error %v", export.Wait())
+	time.Sleep(window.Length + time.Second)
+	r.checkBudget("during the export", wireToEurope, began)
+}
