@@ -5,10 +5,12 @@
 package sites
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -35,6 +37,10 @@ type Map struct {
 	changed chan struct{}
 	sites   atomic.Pointer[[]Site]
 	table   atomic.Pointer[table]
+
+	// Only Run uses these. answers has the last addresses of each listed node.
+	lookup  func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	answers map[string]*[]netip.Addr
 }
 
 // table has the networks that the configuration gives, and the subnets of the nodes that it lists.
@@ -51,7 +57,7 @@ type network struct {
 
 // NewMap returns the map of a node in some site. It places no caller until it has been Set and is Run.
 func NewMap(own string) *Map {
-	m := &Map{own: own, changed: make(chan struct{}, 1)}
+	m := &Map{own: own, changed: make(chan struct{}, 1), lookup: net.DefaultResolver.LookupNetIP}
 	m.sites.Store(new([]Site))
 	m.table.Store(&table{})
 	return m
@@ -96,30 +102,41 @@ func (m *Map) refresh(ctx context.Context) {
 	m.table.Store(next)
 }
 
+// resolve looks up all names at once, so that one whose lookup hangs hides no other.
+// A name that fails keeps its last answer. One that has never had any places no caller.
 func (m *Map) resolve(ctx context.Context) (resolved []Site) {
 	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
 	defer cancel()
-	ownKnown := true
-	for _, site := range *m.sites.Load() {
+	sites, answers := *m.sites.Load(), map[string]*[]netip.Addr{}
+	var lookups sync.WaitGroup
+	for _, site := range sites {
+		for _, node := range site.Nodes {
+			answer := cmp.Or(m.answers[node], new([]netip.Addr))
+			if answers[node] != nil {
+				continue
+			}
+			answers[node] = answer
+			lookups.Go(func() {
+				host, _, _ := net.SplitHostPort(node)
+				if addresses, err := m.lookup(ctx, "ip", host); err == nil {
+					*answer = addresses
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	m.answers = answers
+
+	for _, site := range sites {
 		subnets := slices.Clone(site.Subnets)
 		for _, node := range site.Nodes {
-			host, _, _ := net.SplitHostPort(node)
-			addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-			if err != nil && site.Name == m.own {
-				ownKnown = false
-			}
-			for _, address := range addresses {
+			for _, address := range *answers[node] {
 				if subnet := subnetOf(address); !slices.Contains(subnets, subnet) {
 					subnets = append(subnets, subnet)
 				}
 			}
 		}
 		resolved = append(resolved, Site{Name: site.Name, Networks: site.Networks, Subnets: subnets})
-	}
-	if !ownKnown { // the missing node may share its subnet with another site's
-		for i := range resolved {
-			resolved[i].Subnets = nil
-		}
 	}
 	return resolved
 }

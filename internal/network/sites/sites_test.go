@@ -1,6 +1,8 @@
 package sites
 
 import (
+	"context"
+	"errors"
 	"net/netip"
 	"testing"
 )
@@ -28,5 +30,29 @@ func TestACallerIsPlacedByNetworkAndThenBySubnet(t *testing.T) {
 		if got := m.Elsewhere(netip.MustParseAddr(caller), netip.MustParseAddr("10.8.0.2")); got != want {
 			t.Errorf("%s is placed in %q, and should be in %q", caller, got, want)
 		}
+	}
+}
+
+func TestANameThatDoesNotResolveSwitchesOffNoRefusal(t *testing.T) {
+	known := map[string]string{"origin-1": "10.0.0.1", "origin-2": "10.9.0.2", "relay-1": "10.1.0.1", "relay-2": "10.9.0.1"}
+	m := NewMap("training")
+	m.lookup = func(_ context.Context, _, host string) ([]netip.Addr, error) {
+		if known[host] == "" {
+			return nil, errors.New("no such host")
+		}
+		return []netip.Addr{netip.MustParseAddr(known[host])}, nil
+	}
+	m.Set([]Site{
+		{Name: "training", Nodes: []string{"gone:1", "origin-1:1", "origin-2:1"}},
+		{Name: "europe", Nodes: []string{"relay-1:1", "relay-2:1"}},
+	})
+	for _, when := range []string{"with one name gone", "with every lookup failing"} {
+		m.refresh(t.Context())
+		for caller, want := range map[string]string{"10.1.0.77": "europe", "10.9.0.77": ""} {
+			if got := m.Elsewhere(netip.MustParseAddr(caller), netip.MustParseAddr("10.0.0.1")); got != want {
+				t.Errorf("%s, %s is placed in %q, and should be in %q", when, caller, got, want)
+			}
+		}
+		clear(known)
 	}
 }
