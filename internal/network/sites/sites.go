@@ -46,6 +46,8 @@ type Map struct {
 // table has the networks that the configuration gives, and the subnets of the nodes that it lists.
 type table struct {
 	given, subnets []network
+	// defaults is the subnets of the sites that are given no network.
+	defaults []netip.Prefix
 	// resolved is the same by site.
 	resolved []Site
 }
@@ -96,6 +98,9 @@ func (m *Map) refresh(ctx context.Context) {
 		}
 		for _, prefix := range site.Subnets {
 			next.subnets = append(next.subnets, network{prefix, site.Name})
+		}
+		if len(site.Networks) == 0 {
+			next.defaults = append(next.defaults, site.Subnets...)
 		}
 	}
 	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
@@ -152,14 +157,18 @@ func subnetOf(address netip.Addr) netip.Prefix {
 }
 
 // Elsewhere returns the other site that a caller is in, or "" if it is in this one or nothing shows where it is.
-// The smallest given network that has the caller decides. Failing that, a caller is in the site of the nodes
-// in its subnet. To refuse a trainer by mistake would be an outage, so any sign of this site wins.
+// The smallest network that has the caller decides, and a site that is given none has the subnets of its nodes.
+// Failing that, a caller is in the site of the nodes in its subnet.
+// To refuse a trainer by mistake would be an outage, so any sign of this site wins.
 func (m *Map) Elsewhere(caller, called netip.Addr) string {
 	caller = caller.Unmap().WithZone("")
 	table := m.table.Load()
 	for _, given := range table.given {
 		if !given.Contains(caller) {
 			continue
+		}
+		if subnet := subnetOf(caller); subnet.Bits() > given.Bits() && slices.Contains(table.defaults, subnet) {
+			break
 		}
 		if given.site == m.own {
 			return ""

@@ -56,3 +56,23 @@ func TestANameThatDoesNotResolveSwitchesOffNoRefusal(t *testing.T) {
 		clear(known)
 	}
 }
+
+func TestAWideNetworkTakesNoSubnetFromASiteThatIsGivenNone(t *testing.T) {
+	all := []Site{
+		{Name: "training", Nodes: []string{"10.0.0.1:1"}},
+		{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}, Nodes: []string{"10.1.0.1:1"}},
+	}
+	for _, each := range []struct{ own, called, caller, want string }{
+		{"training", "10.0.0.1", "10.0.0.77", ""},
+		{"training", "10.0.0.1", "10.5.0.77", "europe"},
+		{"europe", "10.1.0.1", "10.0.0.77", "training"},
+		{"europe", "10.1.0.1", "10.5.0.77", ""},
+	} {
+		m := NewMap(each.own)
+		m.Set(all)
+		m.refresh(t.Context())
+		if got := m.Elsewhere(netip.MustParseAddr(each.caller), netip.MustParseAddr(each.called)); got != each.want {
+			t.Errorf("in %s, %s is placed in %q, and should be in %q", each.own, each.caller, got, each.want)
+		}
+	}
+}
