@@ -84,13 +84,19 @@ type layerCredit struct {
 	share  float64
 	earned time.Duration
 	primed bool
+	// owedToRows is their part of the bytes that have really left. Credit is earned by the clock, so
+	// on a connection that carries less than its rate it never runs out, and alone would keep nothing for rows.
+	owedToRows float64
 }
+
+// layersGoFirst reports whether layers have the next turn, if rows want it too.
+func (l *layerCredit) layersGoFirst() bool { return l.bytes > 0 && l.owedToRows <= 0 }
 
 // divide begins a frame. The connection's lock is held.
 func (c *Conn) divide(now time.Duration) {
 	credit := &c.credit
 	if !c.hasBudget() {
-		credit.share = 0.5
+		credit.share, credit.owedToRows = 0.5, 0
 		if !credit.primed {
 			credit.primed, credit.bytes = true, maxTurnBytes
 		}
@@ -109,6 +115,13 @@ func (c *Conn) hasBudget() bool { return c.rate > 0 && !math.IsInf(c.rate, 1) }
 
 // countTurn takes in a message of a turn. Pieces that went while no row was waiting run up a debt of one turn at most.
 func (c *Conn) countTurn(turn Turn, bytes int) {
+	if c.hasBudget() {
+		owed, most := keptForRows*float64(bytes), float64(turn.Pace.Bytes)
+		if turn.Lane == RowLane {
+			owed -= float64(bytes)
+		}
+		c.credit.owedToRows = min(max(c.credit.owedToRows+owed, -most), most)
+	}
 	switch {
 	case turn.Lane == LayerLane:
 		c.credit.bytes = max(c.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))

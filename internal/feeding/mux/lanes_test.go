@@ -110,3 +110,15 @@ func TestALayerBorrowsFromTheLinksOtherConnections(t *testing.T) {
 		t.Errorf("at the bound %d bytes of the layer are left", layer.left)
 	}
 }
+
+// A receiver's frontier moves only in rows' turns, and it gives up a session that has had none.
+func TestAnOverdueLayerLeavesRowsTheirPartOfAConnectionThatCarriesLessThanItsRate(t *testing.T) {
+	for _, told := range []float64{linkRate, 1.1 * linkRate, 3 * linkRate} {
+		c, _ := open(0)
+		layer, rows := attachLane(c, LayerLane, 1<<40, false), attachLane(c, RowLane, 100_000, true)
+		runUntilBound(c, told)
+		if part := float64(rows.sent) / float64(rows.sent+layer.sent); part < 0.9*keptForRows || part > 2*keptForRows {
+			t.Errorf("told of %.1f times the true rate, the connection gave rows %.3f of its bytes", told/linkRate, part)
+		}
+	}
+}

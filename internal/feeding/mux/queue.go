@@ -138,7 +138,7 @@ func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
 	defer c.mu.Unlock()
 	rows, layers := len(c.queues[RowLane]), len(c.queues[LayerLane])
 	switch {
-	case layers > 0 && (rows == 0 || c.credit.bytes > 0):
+	case layers > 0 && (rows == 0 || c.credit.layersGoFirst()):
 		turn.Lane = LayerLane
 	case rows > 0:
 		turn.Lane = RowLane
