@@ -1,4 +1,18 @@
-# With large dense layers, a restarted relay was not ready two minutes after the last fault
+# With large dense layers, a region refuses though its link has room
+
+**Open.** It is mended in part, and costs availability, not a right answer. With the fix below, `large-layers --seed 4242` passed, but `--seed 77101` failed in three runs of three:
+all regions refused for about four minutes, nearly as long as the writers ran. The third run had [the fix for an overdue layer](bug-overdue-layer-takes-every-turn.md).
+
+## What is left
+
+1. **An origin node keeps to its share of a link, though the others are idle.** On that seed's 1.8 Mbit/s, a layer of 3 MB takes 40 s and not 13, and the bound is 30.
+   In the first two runs the frontier stood still from the 15th second, before any fault, with the links about a third full.
+   `TestALayerThatAnIdleLinkCouldCarryInTimeMeetsTheBound` shows it with one layer. With `groups: 1`, which gives one node the whole link, it passes.
+2. **Layers that are all due cross side by side,** so each arrives as late as the last. A small layer that changes often is also sent far more often than the bound needs.
+   Mixes that could cross twice within the bound refused for up to 24 s in 200. `TestTwoLayersThatFitTheirConnectionMeetTheBound` shows the first half of that.
+
+To try next: let origin nodes sublease their shares, as relays do, and have a connection finish one layer before it begins another. Neither has been tried.
+The first changes the leases on which the budget rests, and the second must not let a large layer hold a small one past its deadline.
 
 ## How it showed
 
@@ -20,9 +34,8 @@ A relay does not leave a source that works until the layer under way has arrived
 The scenario then passed in two runs of two: every node was ready after 94 s and 109 s, of the 120 allowed.
 In the second, a region that had not restarted refused twice meanwhile, for 9 s each time, as its frontier reached the bound.
 
-## What it cost, and what is left
+## What it cost
 
 A change of route may wait for one layer. A session that ends for a fault still loses its part of a layer.
-The scenario has little margin. One layer takes up to 30 s of its sender's whole share, and an origin node cannot borrow the share of one that has no layers to send.
 
-**Found by** the audit, for the list of known bugs.
+**Found by** the audit, for the list of known bugs. What is left was found by two testers, one of whom ran the audit on a new seed.
