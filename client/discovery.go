@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,10 @@ import (
 // forgetAfter is how long a host that no relay lists remains a last resort.
 // Hosts go on serving while their relays restart.
 const forgetAfter = time.Minute
+
+// refusalRest is how long a relay that has placed the reader in another site is left alone.
+// Each try crosses a link, and no budget counts it.
+const refusalRest = time.Minute
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
@@ -54,10 +59,12 @@ type discovery struct {
 	cluster atomic.Pointer[string]
 	// region is that of the first relays that answered. A node of any other is not believed.
 	region string
-	// given is the addresses of the relays that the caller named. Unlike the others, they are never forgotten.
+	// given is the addresses of the relays that the caller named. Unlike the others, they are forgotten only if they are of another site.
 	given   []string
 	relays  map[string]*grpc.ClientConn // by address
 	servers map[string]*server          // by address
+	// refused is when each relay placed the reader in another site, unless it has answered since.
+	refused map[string]time.Time
 	// refreshed is when relays last answered, and resumed when they first did after a long gap.
 	refreshed, resumed time.Time
 }
@@ -133,7 +140,7 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 
 // forgetRemovedRelays stops asking the relays that none lists any more. Each refresh would wait for one whose machine is gone.
 func (d *discovery) forgetRemovedRelays(descriptions []*freshetv1.DescribeResponse) {
-	wanted := slices.Clone(d.given)
+	wanted := slices.DeleteFunc(slices.Clone(d.given), func(address string) bool { return !d.refused[address].IsZero() })
 	for _, description := range descriptions {
 		for _, relay := range description.Relays {
 			wanted = append(wanted, relay.Address)
@@ -222,8 +229,14 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 	addresses := slices.Sorted(maps.Keys(d.relays))
 	descriptions := make([]*freshetv1.DescribeResponse, len(addresses))
 	failures := make([]error, len(addresses))
+	asked := make([]bool, len(addresses))
 	var asking sync.WaitGroup
 	for i, address := range addresses {
+		if at, refused := d.refused[address]; refused && time.Since(at) < refusalRest {
+			failures[i] = fmt.Errorf("%s: %s", address, trust.OtherSite)
+			continue
+		}
+		asked[i] = true
 		asking.Go(func() {
 			switch description, err := askDirectory(ctx, d.relays[address], &freshetv1.DescribeRequest{OnlyOwnHosts: true}); {
 			case err != nil:
@@ -237,8 +250,26 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 		})
 	}
 	asking.Wait()
+	for i, address := range addresses {
+		if failures[i] == nil {
+			delete(d.refused, address)
+		} else if asked[i] && strings.Contains(failures[i].Error(), trust.OtherSite) {
+			failures[i] = errors.Join(failures[i], d.rest(address))
+		}
+	}
 	answered := slices.DeleteFunc(descriptions, func(d *freshetv1.DescribeResponse) bool { return d == nil })
 	return answered, errors.Join(failures...)
+}
+
+// rest replaces the connection to a relay, which would redial by itself, with one that waits until it is used.
+func (d *discovery) rest(address string) error {
+	if d.refused == nil {
+		d.refused = map[string]time.Time{}
+	}
+	d.refused[address] = time.Now()
+	d.relays[address].Close()
+	delete(d.relays, address)
+	return d.addRelay(address)
 }
 
 func (d *discovery) close() {

@@ -17,6 +17,8 @@ from freshet.v1.directory_pb2 import DescribeResponse
 _FORGET_AFTER = 60.0
 #: How long to wait for one relay, when another has answered.
 _LINGER = 3.0
+#: How long a relay that has placed the reader in another site is left alone. No budget counts a try.
+_REFUSAL_REST = 60.0
 
 
 @dataclass(eq=False)
@@ -57,6 +59,7 @@ class Discovery:
         self._pin = ClusterPin()
         self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
         self._given = frozenset(relays)
+        self._refused: dict[str, float] = {}  # when each relay last placed the reader in another site
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
@@ -67,7 +70,7 @@ class Discovery:
         """Asks every relay for the hosts that it feeds, so that it depends on no one of them."""
         self._renew()
         known = len(self._relays)
-        descriptions = describe(list(self._relays.values()), timeout, linger=_LINGER)
+        descriptions = self._ask(timeout)
         if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
             self._pin.id = cluster
             return self.refresh(timeout)  # Relays of other clusters now refuse to answer.
@@ -102,10 +105,26 @@ class Discovery:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
 
+    def _ask(self, timeout: float) -> list[DescribeResponse]:
+        resting = {address for address, at in self._refused.items() if time.monotonic() - at < _REFUSAL_REST}
+        asked = [node for address, node in self._relays.items() if address not in resting]
+        if not asked:
+            raise FreshetError("the relays take no calls from another site: run this in their site")
+        try:
+            return describe(asked, timeout, linger=_LINGER)
+        finally:
+            for node in asked:
+                if node.refused:  # Its connection would redial by itself. A new one waits until it is used.
+                    self._refused[node.address] = time.monotonic()
+                    self._relays[node.address] = node.redial()
+                    node.close()
+                else:
+                    self._refused.pop(node.address, None)
+
     def _forget_removed_relays(self, descriptions: list[DescribeResponse]) -> None:
-        """Each refresh would wait for a relay whose machine is gone. Those that the caller named are kept."""
+        """Each refresh would wait for a relay whose machine is gone. Named ones are kept, unless of another site."""
         listed = {relay.address for description in descriptions for relay in description.relays}
-        for address in self._relays.keys() - listed - self._given:
+        for address in self._relays.keys() - listed - (self._given - self._refused.keys()):
             self._relays.pop(address).close()
 
     def _renew(self) -> None:

@@ -59,5 +59,11 @@ def distrust(error: grpc.RpcError) -> str | None:
     return None
 
 
+def other_site(error: grpc.RpcError) -> bool:
+    """Whether the node refused a caller that it places in another site. Under TLS it says so with an alert."""
+    details = error.details() or ""
+    return "takes no calls from another site" in details or "ALERT_ACCESS_DENIED" in details
+
+
 def explain(error: grpc.RpcError) -> str:
     return distrust(error) or f"{error.details()} ({error.code().name})"

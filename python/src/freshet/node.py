@@ -9,7 +9,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 import grpc
 
 from freshet import forks
-from freshet.errors import FreshetError, distrust, explain, transient
+from freshet.errors import FreshetError, distrust, explain, other_site, transient
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
 from freshet.v1.publish_pb2 import (
@@ -79,6 +79,8 @@ class Node:
         self._pin = pin or ClusterPin()
         #: Whether its calls were ever ended on purpose, for a fork.
         self.hung_up = False
+        #: Whether it has answered a request for its description by placing the caller in another site.
+        self.refused = False
         if reason := forks.why_unusable():
             raise FreshetError(reason)
         with forks.gate():
@@ -158,6 +160,7 @@ def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[De
             answer = call.result()
         except grpc.RpcError as error:
             failures.append(f"{node.address}: {explain(error)}")
+            node.refused |= other_site(error)
             silent |= transient(error) and not distrust(error)
             continue
         if answer.role != Role.Value(f"ROLE_{node.role.upper()}"):
