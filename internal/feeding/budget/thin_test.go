@@ -122,3 +122,24 @@ func TestCallersWithoutAConnectionAreChargedFor(t *testing.T) {
 		t.Errorf("ten callers that cannot connect cost %.0f bytes a second", lost)
 	}
 }
+
+// A vote lasts 2 s, and waits behind all that the kernel holds, which is up to twice what it was asked to.
+func TestANodeWhoseLeaseHasLapsedReadsTheNextVoteInTime(t *testing.T) {
+	for _, back := range []float64{400e3, 1.6e6, 20e6} {
+		p := &thinPeer{}
+		n := newThinNode(2, back, 10*back, p)
+		n.gate.SetShare(0, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 2 * time.Second})
+		leased := p.flow.ReceiveBuffer()
+
+		p.flow.Read(3*time.Second, 0)
+		buffer := p.flow.ReceiveBuffer()
+		if wait := p.flow.Read(3*time.Second, 2*buffer); buffer == 0 || wait > 500*time.Millisecond {
+			t.Errorf("with %.0f bit/s back, the buffer is %d bytes (0 is unbounded), and takes %v to read", back, buffer, wait)
+		}
+
+		n.gate.SetShare(4*time.Second, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 6 * time.Second})
+		if again := p.flow.ReceiveBuffer(); again != leased {
+			t.Errorf("with %.0f bit/s back and a new lease, the buffer is %d bytes, and was %d", back, again, leased)
+		}
+	}
+}

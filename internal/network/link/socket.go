@@ -128,7 +128,7 @@ func (s *socket) resizeBuffer(bytes int) {
 	if bytes > 0 {
 		_ = s.conn.SetReadBuffer(bytes) // without it the connection is only slower to answer
 	} else if !releaseBuffer(s.conn) {
-		s.fail(errors.New("the link's budgets have changed, and it needs a larger buffer"))
+		s.fail(errors.New("the link's budgets or this node's share have changed, and it needs a larger buffer"))
 	}
 }
 
