@@ -14,4 +14,4 @@ As soon as a relay of its own region answers and does not list that address, it 
 
 **Cost.** After a mistake in `networks` is corrected, a running Reader may take a minute to ask its relays again. It keeps its hosts meanwhile.
 
-**What it leaves.** The first try still crosses the link, as does one a minute while no relay answers. Publishers were not changed.
+**What it leaves.** [The first try](bug-first-try-of-a-refused-client.md) still crosses the link, as does one a minute while no relay answers. Publishers were not changed.
