@@ -6,9 +6,9 @@
 
 **Cause.** The exception can come between any two calls. It left a gRPC call half begun, or a `threading.Condition` locked, whose `__enter__` and `__exit__` are Python functions.
 
-**Fix.** The client's own conditions hand `with` the lock itself. That cannot be done for gRPC's or a `Future`'s, so closing waits for at most 5 s, and then leaves the connection open with a warning.
+**Fix.** The client's own conditions hand `with` the lock itself. That cannot be done for gRPC's, so closing waits for at most 5 s, and then leaves the connection open with a warning.
 A reader whose lookup was interrupted makes new connections.
 
 **Tests.** `python/tests/client/test_interrupted_calls.py`.
 
-**Cost.** A thread for each `close`. After a Ctrl-C it can still take 5 s, and a publisher that is used further may have a group stuck until its calls time out: make a new one.
+**Cost.** A thread for each `close`. After a Ctrl-C it can still take 5 s. This fix caused [another hang](bug-ctrl-c-freezes-clients.md), which is fixed too.

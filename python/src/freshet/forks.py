@@ -14,12 +14,16 @@ import mmap
 import os
 import sys
 import threading
+import time
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Protocol
 
 _SETTING = "GRPC_ENABLE_FORK_SUPPORT"
 _THREADS = Path("/proc/self/task")
+#: Closing takes milliseconds, unless a Ctrl-C has left the connection locked. Then it never ends.
+_CLOSING_PATIENCE = 5.0
 
 
 class Connection(Protocol):
@@ -33,6 +37,8 @@ class Connection(Protocol):
 class _Forks:
     def __init__(self, may_have_fork_support: bool) -> None:
         self.open: weakref.WeakSet[Connection] = weakref.WeakSet()
+        #: Until when a fork waits for each connection that is being closed.
+        self.closing: dict[Connection, float] = {}
         self.ever_connected = False
         #: Set in a child whose copy of gRPC has lost its threads. A call there would never end.
         self.grpc_is_dead = False
@@ -54,6 +60,8 @@ class _Forks:
         if gate := self.gate:
             gate.acquire()
             self._held, self._hung_up = gate, list(self.open)
+            while time.monotonic() < max(self.closing.copy().values(), default=0):
+                time.sleep(0.001)
             if self._grpc_was_running:  # With no channel gRPC would stop its threads, and the child would be misled.
                 self._idle_channel = sys.modules["grpc"].insecure_channel("127.0.0.1:1")
             for connection in self._hung_up:
@@ -73,6 +81,7 @@ class _Forks:
 
     def after_in_child(self) -> None:
         self.open, self._held, self._hung_up = weakref.WeakSet(), None, []
+        self.closing = {}
         self.gate = self.gate and threading.RLock()
         if self._grpc_was_running and not (_THREADS.exists() and len(os.listdir(_THREADS)) > 1):
             self.grpc_is_dead = True
@@ -94,7 +103,7 @@ def _switch_off_fork_support() -> bool:
 
 
 def gate() -> contextlib.AbstractContextManager[object]:
-    """Hold it to open or close a connection, and to start a call."""
+    """Hold it to open a connection, and to start a call."""
     return _forks.gate or contextlib.nullcontext()
 
 
@@ -116,8 +125,16 @@ def opened(connection: Connection) -> None:
     _forks.open.add(connection)
 
 
-def closed(connection: Connection) -> None:
-    _forks.open.discard(connection)
+@contextlib.contextmanager
+def closing(connection: Connection) -> Iterator[None]:
+    """Close a connection inside it. A fork waits for that, but calls do not, since it may never end."""
+    with gate():
+        _forks.open.discard(connection)
+        _forks.closing[connection] = time.monotonic() + _CLOSING_PATIENCE
+    try:
+        yield
+    finally:
+        _forks.closing.pop(connection, None)
 
 
 _forks = _Forks(may_have_fork_support=not _switch_off_fork_support())

@@ -1,10 +1,11 @@
 """Carries one writer's requests to one group, in order and many at a time."""
 
+import contextlib
 import math
+import queue
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import Future
 
 import grpc
 
@@ -24,6 +25,46 @@ _RETRY_PAUSE = 0.025
 _PATIENCE = 10.0
 
 
+class Answer:
+    """A part's outcome, which is set once. Unlike a Future, it has no lock that an interrupted waiter could keep."""
+
+    def __init__(self) -> None:
+        self._outcome: PublishToGroupResponse | Exception | None = None
+        self._waiters: list[queue.SimpleQueue[None]] = []
+
+    def set_result(self, response: PublishToGroupResponse) -> None:
+        self._set(response)
+
+    def set_exception(self, error: Exception) -> None:
+        self._set(error)
+
+    def _set(self, outcome: PublishToGroupResponse | Exception) -> None:
+        self._outcome = outcome
+        for waiter in self._waiters:
+            waiter.put(None)
+
+    def result(self, timeout: float | None = None) -> PublishToGroupResponse:
+        outcome = self._wait(timeout)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    def exception(self, timeout: float | None = None) -> Exception | None:
+        outcome = self._wait(timeout)
+        return outcome if isinstance(outcome, Exception) else None
+
+    def _wait(self, timeout: float | None) -> PublishToGroupResponse | Exception:
+        if self._outcome is None:
+            waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+            self._waiters.append(waiter)
+            if self._outcome is None:  # Whoever sets it from now on finds the waiter.
+                with contextlib.suppress(queue.Empty):
+                    waiter.get(timeout=timeout)
+        if self._outcome is None:
+            raise unacknowledged()
+        return self._outcome
+
+
 class Part:
     """One request, which is retried until it has an answer or its deadline passes."""
 
@@ -37,7 +78,7 @@ class Part:
         self.sequence = 0
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
-        self.answer: Future[PublishToGroupResponse] = Future()
+        self.answer = Answer()
 
     def unwanted(self) -> Exception | None:
         """Why it is not to be sent any more, if it is not."""

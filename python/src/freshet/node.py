@@ -100,8 +100,7 @@ class Node:
         self._channel.close()
 
     def close(self) -> None:
-        with forks.gate():
-            forks.closed(self)
+        with forks.closing(self):
             self._channel.close()
 
     def redial(self) -> "Node":

@@ -5,7 +5,6 @@ import math
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, wait
 from typing import Self
 
 import grpc
@@ -19,7 +18,7 @@ from freshet.errors import FreshetError, explain, transient
 from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.interrupts import close_or_abandon
-from freshet.lane import Lane, Part, seconds_until, unacknowledged
+from freshet.lane import Answer, Lane, Part, seconds_until
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.owner import Owner
@@ -34,9 +33,7 @@ _READ_PAUSE = 0.05
 class Receipt:
     """Stands for a submitted batch."""
 
-    def __init__(
-        self, batch: Batch, parts: list[tuple[Future[PublishToGroupResponse], Positions]], deadline: float
-    ) -> None:
+    def __init__(self, batch: Batch, parts: list[tuple[Answer, Positions]], deadline: float) -> None:
         #: The bytes that are being published, after rounding: a row for each id. None for deletes.
         self.values = batch.values
         #: What they were rounded to.
@@ -220,7 +217,7 @@ class Publisher:
             _wait(moved, deadline)
         return stamp
 
-    def _push(self, request: PublishToGroupRequest, deadline: float) -> Future[PublishToGroupResponse]:
+    def _push(self, request: PublishToGroupRequest, deadline: float) -> Answer:
         part = Part(request, 0, deadline)
         self._lanes[request.group].push(part)
         return part.answer
@@ -259,7 +256,5 @@ def _try_read(node: Node, request: ReadRequest) -> ReadResponse | None:
         raise
 
 
-def _wait(answer: Future[PublishToGroupResponse], deadline: float) -> PublishToGroupResponse:
-    if not wait([answer], seconds_until(deadline)).done:
-        raise unacknowledged()
-    return answer.result()
+def _wait(answer: Answer, deadline: float) -> PublishToGroupResponse:
+    return answer.result(seconds_until(deadline))

@@ -1,12 +1,19 @@
 """What a Ctrl-C in the middle of a call can leave behind."""
 
+import contextlib
 import sys
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 import freshet.interrupts
+from freshet import forks
+from freshet.lane import Part
 from freshet.lookup import Lookup
+from freshet.node import Node
+from freshet.publisher import _wait
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 
 
 def test_no_python_code_runs_between_taking_a_lanes_lock_and_its_block(publisher):
@@ -46,3 +53,58 @@ def test_a_reader_makes_new_connections_after_an_interrupted_lookup(reader, monk
         with pytest.raises(KeyboardInterrupt):
             reader.lookup("users", [1])
     eventually(lambda: host.node is not node and reader.lookup("users", [1]).answered.all())
+
+
+def ends(work):
+    """Whether it does so on another thread."""
+    thread = threading.Thread(target=work, daemon=True)
+    thread.start()
+    thread.join(30)
+    return not thread.is_alive()
+
+
+def test_a_connection_that_is_stuck_in_closing_holds_up_no_other(monkeypatch):
+    monkeypatch.setattr(forks._forks, "gate", threading.RLock())  # as if grpc had been imported first
+    node, stuck, unstuck = Node("127.0.0.1:1", "host", None), threading.Event(), threading.Event()
+    channel = node._channel
+    node._channel = SimpleNamespace(close=lambda: (stuck.set(), unstuck.wait(), channel.close()))
+    closer = threading.Thread(target=node.close, daemon=True)
+    closer.start()
+    try:
+        assert stuck.wait(30)
+        assert ends(lambda: node.redial().close())
+    finally:
+        unstuck.set()
+        closer.join()
+
+
+def test_a_fork_waits_for_a_connection_that_is_closing_but_not_for_good(monkeypatch):
+    state, now = forks._Forks(may_have_fork_support=True), [0]
+    monkeypatch.setattr(forks, "_forks", state)
+    monkeypatch.setattr(
+        forks, "time", SimpleNamespace(monotonic=lambda: now[0], sleep=lambda _: now.append(now.pop() + 1))
+    )
+    with forks.closing(Node.__new__(Node)):
+        state.before()
+        state.after_in_parent()
+    assert now == [forks._CLOSING_PATIENCE]
+
+
+@pytest.mark.parametrize("place", range(40))
+def test_an_answer_can_be_given_wherever_the_wait_for_it_was_interrupted(place):
+    answer, response = Part(PublishToGroupRequest(), 0, 0).answer, PublishToGroupResponse(version=7)
+    events, before = [], sys.getprofile()
+
+    def interrupt(frame, event, _):
+        events.append(event)
+        if len(events) == place + 1 and frame.f_code.co_filename != __file__:
+            raise KeyboardInterrupt
+
+    with contextlib.suppress(KeyboardInterrupt, TimeoutError):
+        sys.setprofile(interrupt)
+        try:
+            _wait(answer, 0)
+        finally:
+            sys.setprofile(before)
+    assert ends(lambda: answer.set_result(response))
+    assert _wait(answer, 0).version == 7
