@@ -181,3 +181,67 @@ def test_a_mirrored_buffer_can_still_be_resized(publisher, dtype):
 def test_a_stand_in_refuses_to_be_traced(reader):
     with pytest.raises(RuntimeError, match="a trace would keep"):
         torch.jit.trace(freshet.torch.Embedding(reader, "fp32"), torch.tensor([1, 2]))
+
+
+class HalfAnUpdateError(Exception):
+    pass
+
+
+def split(tower):
+    return [optim.SGD([w for w in tower.parameters() if w.dim() == rank], lr=1) for rank in (2, 1)]
+
+
+@pytest.mark.parametrize(
+    ("skipped", "by_hand", "set_to_none"),
+    [
+        (None, False, True),
+        (0, False, True),
+        (2, False, True),
+        (2, False, False),
+        (None, True, True),
+        (None, True, False),
+        (2, True, True),
+    ],
+)
+def test_an_update_begins_with_its_first_optimizer_after_an_unusual_step(publisher, skipped, by_hand, set_to_none):
+    assert last_beginnings(publisher, skipped, by_hand, set_to_none) == [True, False] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnUpdateError, reason="journal/bug-between-two-optimizers.md")
+def test_an_update_begins_with_its_first_optimizer_though_gradients_are_zeroed_in_place(publisher):
+    if last_beginnings(publisher, skipped=0, by_hand=False, set_to_none=False) != [True, False] * 2:
+        raise HalfAnUpdateError
+
+
+def last_beginnings(publisher, skipped, by_hand, set_to_none):
+    """For the steps of the last two of six updates, whether the mirror would copy the tower as they begin."""
+    tower, beginnings = make_tower(), []
+    optimizers = split(tower)
+    with freshet.torch.attach(publisher, optimizers, {"tower": tower}) as mirror:
+        begin = mirror._begin_step
+        mirror._begin_step = lambda begins_update: (
+            beginnings.append(begins_update),
+            begin(begins_update=begins_update),
+        )
+        if by_hand:
+            with mirror.step():
+                pass
+        for update in range(6):
+            tower.zero_grad(set_to_none)
+            sum(weight.sum() for weight in tower.parameters()).backward()
+            for optimizer in optimizers[update == skipped :]:  # as GradScaler skips one whose gradient overflowed
+                optimizer.step()
+    return beginnings[-4:]
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnUpdateError, reason="journal/bug-between-two-optimizers.md")
+def test_a_signal_between_two_optimizers_publishes_no_half_update(publisher):
+    tower = make_tower()
+    first, second = split(tower)
+    mirror, seen = attach(publisher, [first, second], {"tower": tower}, every=3600)
+    with contextlib.suppress(SystemExit), mirror:
+        for optimizer in (first, second, first):
+            optimizer.step()
+        raise SystemExit
+    if len(seen["tower"][-1]) > 1:
+        raise HalfAnUpdateError

@@ -19,6 +19,8 @@ from freshet.torch.sources import some_thread_is_loading, track_embedding, track
 
 _Embedding = nn.Embedding | nn.EmbeddingBag
 _Hook = TypeVar("_Hook", bound=Callable[..., None])
+#: Set on a gradient that a step has used. A reference to it would keep its memory from being freed.
+_USED = "_freshet_used"
 
 
 def attach(
@@ -94,22 +96,33 @@ class OptimizerMirror(Mirror):
     def _begins_update(self, stepper: Optimizer | None) -> bool:
         """Whether a step, which is by hand for None, is the first of several that update the model together.
 
-        The first to step since attach always is. Another is only if it has stepped since that one last did.
+        The one that leads always is. Another is if it has stepped in this update already. The first to step since
+        attach leads, until a backward pass comes between its step and another's, as when GradScaler skipped that one.
         """
         if self._stepping:
             return False
-        if stepper in self._steppers[:1]:
+        if stepper in self._steppers[:1] or (stepper not in self._steppers and self._follows_a_backward_pass()):
             self._steppers.clear()
         begins = not self._steppers or stepper in self._steppers
+        if begins:
+            del self._steppers[1:]
         if stepper not in self._steppers:
             self._steppers.append(stepper)
         return begins
+
+    def _follows_a_backward_pass(self) -> bool:
+        """Whether the first optimizer of this update has only new gradients. Those zeroed in place never look new."""
+        first = next((stepper for stepper in self._steppers if stepper is not None), None)
+        if first is None or len(self._listed) < 2:
+            return False
+        gradients = _gradients(first)
+        return bool(gradients) and not any(hasattr(gradient, _USED) for gradient in gradients)
 
     def _follow(
         self, optimizers: list[Optimizer], modules: list[nn.Module], embeddings: list[tuple[_Embedding, Changes]]
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
-        self._steppers: list[Optimizer | None] = []  # the first to step, and those that have since it last did
+        self._steppers: list[Optimizer | None] = []  # the one that leads, and those of this update
         self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
         self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
         self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
@@ -162,6 +175,9 @@ class OptimizerMirror(Mirror):
     def _after(self, optimizer: Optimizer, *_: object) -> None:
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
         try:
+            if len(self._listed) > 1:
+                for used in _gradients(optimizer):
+                    setattr(used, _USED, True)
             groups = {weight: group for group in optimizer.param_groups for weight in group["params"]}
             for module, changes in self._embeddings:
                 gradient, group = _gradient(module), groups.get(module.weight)
@@ -217,6 +233,11 @@ def _hook_all_optimizers() -> None:
 def _gradient(module: _Embedding) -> torch.Tensor | None:
     weight = module.weight
     return weight.grad if weight.is_leaf else None
+
+
+def _gradients(optimizer: Optimizer) -> list[torch.Tensor]:
+    weights = (weight for group in optimizer.param_groups for weight in group["params"])
+    return [weight.grad for weight in weights if weight.grad is not None]
 
 
 def _moves_only_its_rows(gradient: torch.Tensor, optimizer: Optimizer, group: dict[str, Any]) -> bool:
