@@ -14,10 +14,10 @@ from torch.nn.utils import parametrizations, parametrize, prune
 
 import freshet.torch
 from freshet.local import Cluster
-from freshet.torch.layout import LAYOUT_ID
+from freshet.torch.layout import LAYOUT_ID, Layout
 
 ROWS = 50
-TOWERS = ["depth", "shared", "expanded", "edited", "apart", "imported"]
+TOWERS = ["depth", "shared", "expanded", "edited", "apart", "imported", "resized"]
 
 
 class WrongWeightsError(Exception):
@@ -132,6 +132,23 @@ def test_load_dense_takes_no_imported_weights_of_another_layout(cluster, reader,
     with contextlib.suppress(ValueError):
         eventually(lambda: freshet.torch.load_dense(reader, "imported", ranker))
         raise WrongWeightsError
+
+
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-layout-during-a-resize.md")
+def test_load_dense_takes_no_weights_of_another_layout_while_the_table_is_resized(
+    publisher, reader, mirror_once, eventually
+):
+    old, new, ranker = (nn.Linear(*shape, bias=False) for shape in [(16, 4), (4, 8), (4, 16)])
+    mirror_once("resized", old)
+    # A mirror of the new module publishes this row first, and its weights next.
+    [version] = publisher.submit_batch(Layout(new).row(publisher.table("resized"))).wait()
+    eventually(lambda: reader.lookup("resized", [LAYOUT_ID]).versions[0] == version)
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:  # Another copy may not have that row yet.
+        with contextlib.suppress(ValueError, freshet.FreshetError):
+            freshet.torch.load_dense(reader, "resized", ranker)
+            raise WrongWeightsError
+        time.sleep(0.05)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-half-a-hand-edit.md")
