@@ -59,8 +59,6 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 	c.must(err)
 	trainer, ids := newTrainer(publisher), hundredUsers(0)
 	c.publishUsers(trainer, 1, ids, nil)
-	monday := t.TempDir()
-	c.mustCommand("export", monday)
 
 	for _, cable := range cables {
 		cable.setCut(true)
@@ -87,7 +85,7 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 	c.must(leader.Start())
 	c.awaitWhole()
 	c.awaitReadyz(leader)
-	t.Log(c.mustCommand("import", monday, "--writer", "trainer"))
+	c.publisher("trainer") // the fence
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
 
 	c.must(leader.Stop())

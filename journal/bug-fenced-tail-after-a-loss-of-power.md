@@ -6,10 +6,12 @@
 
 **Cause.** After a restart of all voters [no election makes a tail void](bug-fenced-tail-comes-back.md), since they [may be on backups](bug-newer-by-one-publish.md). And a merge knew no writers.
 
-**Fix.** A group remembers the last version at which a writer was replaced. If that is after the fork, and no override is, every row that a merge or a salvage would have taken is in doubt. The folder stays, and status says so.
+**Fix.** A group remembers the last version at which a writer was replaced. If that is after the fork, and no override is, every row that a member would have merged by itself is in doubt. The folder stays, and status says so.
 
 **Tests.** `TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower`, and cases in the ledger's table of verdicts.
 
-**Cost.** The logs cannot tell this case from a restore. So if a trainer has restarted onto a restored origin that was not overridden, the operator has to take the lost rows with `--doubtful take`. Checkpoints have a new field.
+**Cost.** The logs cannot tell this case from a restore. So if a trainer has restarted onto a restored origin that was not overridden, the operator has to salvage a returning member's folder and import that. Checkpoints and `RescueRequest` have a new field.
+
+**What failed.** At first the rule held for every salvage. But a region's rows were published for sure, and the audit's `restore-relays` found them left in doubt.
 
 **Left.** After an override a tail is still merged whole, unless there has been [an import](bug-merge-undoes-a-rollback.md).

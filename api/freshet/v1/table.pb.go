@@ -357,6 +357,9 @@ type RescueRequest struct {
 	Values []byte `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
 	// Rows that the lost history had deleted. `freshet import` sends none.
 	Deletes []uint64 `protobuf:"fixed64,10,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
+	// The rows are from a member's log, and may never have been published.
+	// They are in doubt if a writer has been fenced since, with no override.
+	FromLog bool `protobuf:"varint,11,opt,name=from_log,json=fromLog,proto3" json:"from_log,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
 	// highest version that they had of it. Both are empty for another cluster's rows.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
@@ -439,6 +442,13 @@ func (x *RescueRequest) GetDeletes() []uint64 {
 		return x.Deletes
 	}
 	return nil
+}
+
+func (x *RescueRequest) GetFromLog() bool {
+	if x != nil {
+		return x.FromLog
+	}
+	return false
 }
 
 func (x *RescueRequest) GetTerms() []*RescueRequest_Term {
@@ -901,7 +911,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xd7\x02\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xf2\x02\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -909,7 +919,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\fR\x06values\x12\x18\n" +
 	"\adeletes\x18\n" +
-	" \x03(\x06R\adeletes\x124\n" +
+	" \x03(\x06R\adeletes\x12\x19\n" +
+	"\bfrom_log\x18\v \x01(\bR\afromLog\x124\n" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +

@@ -117,7 +117,7 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, p partition
 		}
 		counts, err := leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, &freshetv1.RescueRequest{
 			Table: table, Group: uint32(number), Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Versions: versions,
-			Terms: terms, Highest: uint64(position.Highest),
+			Terms: terms, Highest: uint64(position.Highest), FromLog: true,
 		})
 		doubtful += counts.GetDoubtful()
 		return err

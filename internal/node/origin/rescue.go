@@ -91,6 +91,9 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		return nil, lost, group.ErrNotLeader
 	}
 	for i, judged := range judgements {
+		if request.FromLog && judged.MayBeFenced {
+			judged.Verdict = ledger.Doubtful
+		}
 		take := true
 		switch {
 		case judged.Verdict == ledger.Same:

@@ -44,6 +44,9 @@ type Judgement struct {
 	// ChangedBack says that the row is the Same only because the lost history changed it back, or added and deleted it.
 	// It must be published all the same, or an older copy of that history would find it untouched, and overwrite it.
 	ChangedBack bool
+	// MayBeFenced says that a writer has been replaced since the fork, with no override. A Lost row that is
+	// not known to have been published may be that writer's, and must not come back unasked.
+	MayBeFenced bool
 }
 
 // errOvertaken has the caller judge again.
@@ -108,14 +111,6 @@ func (c changes) afterOpen(version row.Version, writer []byte, replaced bool) ch
 	return c
 }
 
-// mayHaveRejected reports whether the group may have turned down another history's changes without writing their rows.
-//
-// An import leaves no trace in the rows that it found right, or rightly absent. And unless an override has gone on without
-// the other history, that may be a tail which was never published, and whose writer has been fenced since.
-func (c changes) mayHaveRejected(fork, lastOverride row.Version) bool {
-	return c.Imported > fork || c.Fenced > fork && lastOverride <= fork
-}
-
 func (c changes) afterDelete(version row.Version) changes {
 	c.Written, c.Deleted = version, version
 	return c
@@ -173,8 +168,12 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 		}
 		judgements[n] = l.currentChanges().judge(rows, table, alone, r, forks[i])
-		if from.Highest != 0 && judgements[n].Verdict == Lost && l.currentChanges().mayHaveRejected(forks[i], rows.Restamped) {
-			judgements[n].Verdict = Doubtful
+		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
+			// An import leaves no trace in the rows that it found right, or rightly absent.
+			if c.Imported > forks[i] {
+				judgements[n].Verdict = Doubtful
+			}
+			judgements[n].MayBeFenced = c.Fenced > forks[i] && rows.Restamped <= forks[i]
 		}
 		held.RUnlock()
 		// A new cluster's versions are all later, though its rows may be from an older export.

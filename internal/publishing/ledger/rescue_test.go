@@ -83,8 +83,9 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 	for name, c := range map[string]struct {
 		shared, since steps
 		// old says that the salvaged row is from before the fork.
-		old  bool
-		want Verdict
+		old    bool
+		want   Verdict
+		fenced bool
 	}{
 		"only the lost history has the row":              {want: Lost},
 		"the group has an older value":                   {shared: steps{write(noon, id, 1)}, want: Lost},
@@ -109,7 +110,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		"many of another table were":                     {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(otherTable, maxLeftAlone+1), reload}, want: Lost},
 		"an import has begun since":                      {since: steps{override, open(ImportMark, 1<<62), reload}, want: Doubtful},
 		"an import came before the fork":                 {shared: steps{open(ImportMark, 1)}, want: Lost},
-		"a writer has been fenced since":                 {shared: steps{open("a", 1)}, since: steps{open("a", 2), reload}, want: Doubtful},
+		"a writer has been fenced since":                 {shared: steps{open("a", 1)}, since: steps{open("a", 2), reload}, want: Lost, fenced: true},
 		"a writer was reopened after an override":        {shared: steps{open("a", 1)}, since: steps{override, open("a", 1<<62)}, want: Lost},
 		"a new writer has been opened since":             {shared: steps{open("a", 1)}, since: steps{open("b", 2)}, want: Lost},
 		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
@@ -132,7 +133,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 			for _, step := range c.since {
 				step(f)
 			}
-			if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want || got[0].MayBeFenced != c.fenced {
 				t.Errorf("got %v, %v, want %v", got, ok, c.want)
 			}
 		})
