@@ -206,47 +206,62 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 80: [Siblings that were cut only from each other both refused](bug-80-siblings-cut-apart.md)
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](bug-81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region takes minutes to catch up](bug-82-narrow-way-back.md) (open)
-- 83: [With large dense layers, a restarted relay was not ready two minutes after the last fault](bug-83-large-layers.md)
+- 83: [With large dense layers, a region refuses though its link has room](bug-83-large-layers.md) (open)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
+- [A tower can be published between the steps of its two optimizers](bug-between-two-optimizers.md) (open)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
+- [Two kinds of caller can still put a link over its budget](bug-callers-in-no-budget.md) (open)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
+- [Rows with chosen ids are one long step for digests and for a refill's checks](bug-crowded-range-is-one-step.md) (open)
+- [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
+- [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
+- [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md) (open)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
+- [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
+- [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [A few places are still under no checksum](bug-flips-that-nothing-checks.md) (open)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [An edit by hand, outside any step, can be published half done](bug-half-a-hand-edit.md) (open)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
+- [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
+- [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
+- [`load_dense` can take weights of another layout while a table changes size](bug-layout-during-a-resize.md) (open)
 - [An override loses the rows that only a damaged member's log has](bug-log-of-a-damaged-member.md) (open)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card gets its work back too soon](bug-lossy-relay-passes-its-probe.md) (open)
 - [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
+- [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group strands the other groups' newest rows](bug-one-group-lost.md) (open)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
+- [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
+- [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md) (open)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
+- [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
 - [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
@@ -261,6 +276,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
+- [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
+- [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
 - [`load_dense` checks only the number of weights that no digest describes](bug-weights-without-a-layout.md) (open)
+- [A wide `networks` entry locked another site out of its own nodes](bug-wide-network-locks-a-site-out.md)
 - [The members' comparison left out the writers](bug-writers-not-compared.md)
