@@ -278,6 +278,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
+- [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)
 - [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
 - [`load_dense` checks only the number of weights that no digest describes](bug-weights-without-a-layout.md) (open)

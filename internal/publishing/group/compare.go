@@ -86,8 +86,9 @@ func (m *member) tellWithheld() {
 }
 
 // uncompared reports whether the member is up to date with rows that no round has covered.
+// It says so in mid-round too. A leader that is in that round takes no notice, and one that sat it out will never end it.
 func (m *member) uncompared() bool {
-	return m.raft != nil && m.currentAsOf > 0 && m.condition.Digest.Round == 0 && !m.condition.Digesting
+	return m.raft != nil && m.currentAsOf > 0 && m.condition.Digest.Round == 0
 }
 
 func (m *member) anyUncompared(now time.Duration) bool {

@@ -207,6 +207,14 @@ func (w *watcher) queued(term uint64, work func(time.Duration)) func(time.Durati
 func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
 	condition.Warm, condition.Reach = condition.Warm && !w.process.cold, w.process.reach
+	if p := w.process; p.firstRoundNeverEnds && condition.Digest.Round != 0 {
+		if p.firstRound == 0 {
+			p.firstRound = condition.Digest.Round
+		}
+		if condition.Digest.Round == p.firstRound {
+			condition.Digest, condition.Digesting = group.Digest{}, true
+		}
+	}
 	condition.Damaged = condition.Damaged || w.damaged
 	if w.damaged {
 		w.stall, w.slowLoad = w.slowLoad, 0

@@ -19,6 +19,9 @@ import (
 
 // machine outlives its processes.
 type machine struct {
+	// auditEvery, if set, makes audits rarer from the next start.
+	auditEvery time.Duration
+
 	*world
 	name    string
 	folder  *disk.Memory
@@ -44,6 +47,10 @@ type machine struct {
 
 // process is one run of a node, and its group.World.
 type process struct {
+	// firstRoundNeverEnds has its machine say that it is still in firstRound, until a later round has ended.
+	firstRoundNeverEnds bool
+	firstRound          uint64
+
 	*machine
 	node     *group.Node
 	watchers []*watcher
@@ -71,7 +78,8 @@ func (m *machine) start() {
 	termIDs := rand.New(rand.NewPCG(uint64(m.now), uint64(m.name[1])))
 	options := group.Options{
 		Name: m.name, Nodes: m.names, MayFound: true, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
-		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10, AuditEvery: 5 * time.Second,
+		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10,
+		AuditEvery: max(m.auditEvery, 5*time.Second),
 		OverrideEntry: func(int) []byte {
 			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)
 		},

@@ -46,3 +46,23 @@ func TestALeaderHurriesOnlyTheRoundThatAMemberWaitsFor(t *testing.T) {
 		}
 	})
 }
+
+// In an upgrade, the lead can pass in mid-round to a member of the earlier release, which sat that round out and so never ends it.
+func TestAMemberInARoundThatItsLeaderSatOutAsksForAnother(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		for _, m := range w.machines { // or an audit would soon begin a round anyway
+			m.auditEvery, m.process = time.Hour, nil
+			m.start()
+		}
+		w.run(35 * time.Second) // every node checkpoints
+		leader, follower := w.machines[0], w.machines[2]
+		w.await(5*time.Second, w.leads(leader))
+		follower.process = nil
+		follower.start()
+		follower.process.firstRoundNeverEnds = true
+		w.run(20 * time.Second)
+		if why := follower.process.status(0).Unready(); why != "" {
+			w.violate("%s is not ready: %s", follower.name, why)
+		}
+	})
+}
