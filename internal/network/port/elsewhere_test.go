@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
@@ -51,5 +52,39 @@ func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 	}
 	if charged.Load() == 0 {
 		t.Error("the refusals were charged to no link")
+	}
+}
+
+// A host learns where the sites are from its relays, which may be silent when it starts.
+func TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards(t *testing.T) {
+	if knownbug.StillFails(t, "a caller of another site is still served") {
+		return
+	}
+	p, err := port.Listen("127.0.0.1:0", port.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Sites = sites.NewMap("europe")
+	ctx, stop := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() { served <- p.Serve(ctx) }()
+	defer func() { stop(); <-served }()
+	connection, err := trust.Dial(trust.Host, p.Address(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	health := grpc_health_v1.NewHealthClient(connection)
+	if _, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err != nil {
+		t.Fatal(err)
+	}
+
+	p.Sites.Set([]sites.Site{{Name: "training", Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}})
+	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Elsewhere(loopback, loopback) == ""; {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	if _, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err == nil {
+		t.Error("a caller of another site is still served")
 	}
 }
