@@ -1,13 +1,14 @@
-# A host that starts while its relays are silent keeps callers of another site
+# A host that started while its relays were silent kept callers of another site
 
-**Open.** It is a gap in the fix of [bug 68](bug-68-uncounted-traffic.md).
+**How it showed.** A host started while both its relays were paused for 2 s. A client in the training site called it directly, and was served from then on: the link carried 34 times its budget, in 3 runs of 3.
 
-**How it shows.** A host started while both its relays were paused for 2 s. A client in the training site called it directly, and was served from then on: the link carried 34 times its budget, in 3 runs of 3.
+**Found by** a tester of the fix for [bug 68](bug-68-uncounted-traffic.md).
 
-**Found by** a tester of that fix.
+**Cause.** A host learns the sites from its relays, and a caller was placed only when it connected. An origin node or relay had the same gap while it looked up the names in its file.
 
-**Cause.** A host learns the sites from its relays, and a caller is placed only when it connects.
+**Fix.** Whenever the map of sites is renewed, a node places its clients' connections again, and resets those that it would now refuse. A node that has just started answers nobody until it has looked up those names once.
+Feeds and Raft connections stay: their callers are nodes.
 
-**Test.** `TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards` is marked as expected to fail.
+**Test.** `TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards`.
 
-**What is left to try.** When the map of sites changes, close the connections that it places elsewhere. No fix has been tried.
+**Cost.** A mistake in `networks` now ends running clients' connections too, until it is corrected. A name whose lookup hangs delays a node's first answers by up to 10 s.

@@ -55,8 +55,9 @@ func (c *connection) join(pool *admission.Pool[*connection]) {
 	}
 }
 
-// exempt takes the connection out of its pool.
+// exempt takes the connection out of its pool. Its caller is a node, whatever its address says from now on.
 func (c *connection) exempt() {
+	c.port.admitted.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.slot.Release()
@@ -87,6 +88,7 @@ func (c *connection) Read(into []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
+	c.port.admitted.remove(c)
 	c.mu.Lock()
 	c.closed = true
 	c.slot.Release()

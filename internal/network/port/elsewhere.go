@@ -2,11 +2,16 @@ package port
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"net/netip"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -25,15 +30,20 @@ const (
 
 // refuseElsewhere turns away a client of another site, since its calls would cross a link outside the budget.
 // Even a TLS handshake takes kilobytes, so the refusal comes first, and is charged to the link.
-func (p *Port) refuseElsewhere(conn *net.TCPConn, first [3]byte) error {
+func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted *connection, first [3]byte) error {
 	if p.Sites == nil {
 		return nil
 	}
-	site := p.Sites.Elsewhere(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr())
-	if site == "" {
+	// Until the names of the listed nodes have been looked up once, any caller would pass.
+	select {
+	case <-p.admitted.placing:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	site, reason := p.admitted.add(accepted, p.place)
+	if reason == nil {
 		return nil
 	}
-	reason := fmt.Errorf("its address is in site %q, and its calls would cross the link outside the budget: run it in this site, or correct `networks` in the configuration", site)
 	p.guard.refused(conn.RemoteAddr().String(), reason)
 	if p.Charge != nil {
 		p.Charge(site, refusalBytes)
@@ -43,6 +53,70 @@ func (p *Port) refuseElsewhere(conn *net.TCPConn, first [3]byte) error {
 		time.Sleep(refusalPatience) // a reset now could overtake the refusal
 	}
 	return reason
+}
+
+// place returns why a caller may not be served here, or nil, and the other site that it is in.
+func (p *Port) place(conn net.Conn) (site string, reason error) {
+	caller, called := addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr())
+	if site := p.Sites.Elsewhere(caller, called); site != "" {
+		return site, fmt.Errorf("its address is in site %q, and its calls would cross the link outside the budget: run it in this site, or correct `networks` in the configuration", site)
+	}
+	return "", nil
+}
+
+func addressOf(end net.Addr) netip.Addr {
+	return end.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
+}
+
+// placeAgain resets the connections that the map, as it now is, would not have let in.
+func (p *Port) placeAgain() {
+	for _, conn := range p.admitted.all() {
+		if _, reason := p.place(conn); reason != nil {
+			p.guard.refused(conn.RemoteAddr().String(), reason)
+			_ = conn.Conn.(*net.TCPConn).SetLinger(0) // what it has yet to be sent must not cross either
+			_ = conn.Close()
+		}
+	}
+	p.admitted.beginPlacing()
+}
+
+// admitted has the open connections of clients that were let in by their address.
+type admitted struct {
+	// placing is closed by beginPlacing, once the map can place callers.
+	placing      chan struct{}
+	beginPlacing func()
+
+	mu   sync.Mutex
+	open map[*connection]struct{}
+}
+
+func newAdmitted() *admitted {
+	a := &admitted{placing: make(chan struct{}), open: map[*connection]struct{}{}}
+	a.beginPlacing = sync.OnceFunc(func() { close(a.placing) })
+	return a
+}
+
+// add keeps a connection unless place objects. It asks under the lock, so a connection
+// that an older map lets in is among those that are placed again under the newer one.
+func (a *admitted) add(conn *connection, place func(net.Conn) (string, error)) (site string, reason error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if site, reason = place(conn); reason == nil {
+		a.open[conn] = struct{}{}
+	}
+	return site, reason
+}
+
+func (a *admitted) remove(conn *connection) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.open, conn)
+}
+
+func (a *admitted) all() []*connection {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Collect(maps.Keys(a.open))
 }
 
 // sayOtherSite answers a caller in the protocol that it began with.

@@ -15,7 +15,6 @@ import (
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
@@ -57,9 +56,6 @@ func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 
 // A host learns where the sites are from its relays, which may be silent when it starts.
 func TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards(t *testing.T) {
-	if knownbug.StillFails(t, "a caller of another site is still served") {
-		return
-	}
 	p, err := port.Listen("127.0.0.1:0", port.Security{})
 	if err != nil {
 		t.Fatal(err)

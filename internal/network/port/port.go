@@ -80,6 +80,7 @@ type Port struct {
 
 	guard           *guard
 	connections     connections
+	admitted        *admitted
 	calls           *calls
 	memory          *memory
 	evictions       *evictions
@@ -117,6 +118,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 
 		healthWatched: make(chan struct{}, 1),
 		connections:   newConnections(),
+		admitted:      newAdmitted(),
 		calls:         newCalls(),
 		memory:        newMemory(),
 	}
@@ -173,7 +175,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { return p.accept(ctx) })
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
-		tasks.Go(func() error { p.Sites.Run(ctx); return nil })
+		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()

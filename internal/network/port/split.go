@@ -73,7 +73,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	if first[0] == FeedByte {
 		return p.feeds, conn, nil
 	}
-	if err := p.refuseElsewhere(conn, first); err != nil {
+	if err := p.refuseElsewhere(ctx, conn, accepted, first); err != nil {
 		return nil, nil, err
 	}
 	switch {

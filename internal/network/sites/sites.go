@@ -74,10 +74,11 @@ func (m *Map) Set(sites []Site) {
 	}
 }
 
-// Run keeps the map up to date until ctx ends.
-func (m *Map) Run(ctx context.Context) {
+// Run keeps the map up to date until ctx ends. It calls refreshed whenever callers may be placed otherwise than before.
+func (m *Map) Run(ctx context.Context, refreshed func()) {
 	for ctx.Err() == nil {
 		m.refresh(ctx)
+		refreshed()
 		select {
 		case <-ctx.Done():
 		case <-m.changed:
