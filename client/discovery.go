@@ -233,7 +233,7 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		if at, refused := d.refused[address]; refused && time.Since(at) < refusalRest {
-			failures[i] = fmt.Errorf("%s: %s", address, trust.OtherSite)
+			failures[i] = fmt.Errorf("%s: %s", address, trust.OtherSiteAdvice)
 			continue
 		}
 		asked[i] = true

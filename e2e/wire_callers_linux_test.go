@@ -94,9 +94,6 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 
 // As in TestAnExportFromAnotherSiteStaysWithinTheBudget, but the operator's machine is in no relay's subnet, and the file has no `networks`.
 func TestAnExportFromAMachineThatNothingPlacesStaysWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, `during the export, training>europe was over its budget`) {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
 	r.fill(wireToEurope, 2*time.Minute)
 	machine := r.in("europe")[0].Machine

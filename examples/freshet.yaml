@@ -13,6 +13,7 @@ tables:
 
 origin:
   site: training
+  networks: [10.0.0.0/16] # nodes serve only callers of their own site
   nodes:
     - {name: origin-1, address: "10.0.0.1:7400"}
     - {name: origin-2, address: "10.0.0.2:7400"}
@@ -22,10 +23,12 @@ origin:
 # The other hosts are not listed. Each joins by naming its region, its shard and a relay.
 regions:
   - name: europe
+    networks: [10.1.0.0/16]
     relays:
       - {name: europe-1, address: "10.1.0.1:7400", shard: 0/1}
       - {name: europe-2, address: "10.1.0.2:7400", shard: 0/1}
   - name: asia
+    networks: [10.2.0.0/16]
     relays:
       - {name: asia-1, address: "10.2.0.1:7400", shard: 0/1}
       - {name: asia-2, address: "10.2.0.2:7400", shard: 0/1}

@@ -211,8 +211,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A tower can be published between the steps of its two optimizers](bug-between-two-optimizers.md) (open)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
-- [A host that starts while its relays are silent keeps callers of another site](bug-caller-admitted-at-a-start.md) (open)
-- [Two kinds of caller can still put a link over its budget](bug-callers-in-no-budget.md) (open)
+- [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
+- [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)
+- [A refused caller can still put a link over its budget](bug-callers-in-no-budget.md) (open)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)

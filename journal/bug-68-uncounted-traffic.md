@@ -25,7 +25,7 @@ Without root: `TestCallersWithoutAConnectionAreChargedFor`, `TestACallerIsPlaced
 
 **Cost.** A new setting, `networks`. Commands, scrapes and probes that used to work across a link are refused. A listed relay that is down costs each origin node 1.1 kbit/s.
 
-**What it leaves.** [Callers that nothing places, and the tries of refused ones,](bug-callers-in-no-budget.md) are in no budget. [Plain hosts](bug-hosts-refuse-no-other-site.md) at first placed nobody.
+**What it leaves.** [Callers that nothing places](bug-caller-that-nothing-places.md) and [the tries of refused ones](bug-callers-in-no-budget.md) were in no budget. [Plain hosts](bug-hosts-refuse-no-other-site.md) at first placed nobody.
 
 **Not chosen.** A site in the client's certificate: the folder is copied to wherever the command is run. Charging a client's calls to the link: that cannot count what the client sends.
 Placing a caller by the nearest address: a trainer that was placed wrongly could not publish.

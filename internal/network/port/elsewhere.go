@@ -28,7 +28,7 @@ const (
 	refusalBytes = 400
 )
 
-// refuseElsewhere turns away a client of another site, since its calls would cross a link outside the budget.
+// refuseElsewhere turns away a client that is not of this site, since its calls may cross a link outside the budget.
 // Even a TLS handshake takes kilobytes, so the refusal comes first, and is charged to the link.
 func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted *connection, first [3]byte) error {
 	if p.Sites == nil {
@@ -45,7 +45,7 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 		return nil
 	}
 	p.guard.refused(conn.RemoteAddr().String(), reason)
-	if p.Charge != nil {
+	if p.Charge != nil && site != "" {
 		p.Charge(site, refusalBytes)
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
@@ -55,13 +55,16 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 	return reason
 }
 
-// place returns why a caller may not be served here, or nil, and the other site that it is in.
+// place returns why a caller may not be served here, or nil, and the other site that it is in, if that is known.
 func (p *Port) place(conn net.Conn) (site string, reason error) {
-	caller, called := addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr())
-	if site := p.Sites.Elsewhere(caller, called); site != "" {
+	switch site := p.Sites.Place(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr())); site {
+	case p.Sites.Own():
+		return "", nil
+	case "":
+		return "", fmt.Errorf("its address is in no site, so its calls might cross a link outside the budget: if it is in %q, add it to that site's `networks` in the configuration", p.Sites.Own())
+	default:
 		return site, fmt.Errorf("its address is in site %q, and its calls would cross the link outside the budget: run it in this site, or correct `networks` in the configuration", site)
 	}
-	return "", nil
 }
 
 func addressOf(end net.Addr) netip.Addr {
@@ -127,7 +130,7 @@ func sayOtherSite(conn net.Conn, first [3]byte) (err error) {
 	case string(first[:]) == grpcPreface:
 		err = failFirstCall(conn)
 	default:
-		_, err = io.WriteString(conn, "HTTP/1.0 403 Forbidden\r\n\r\n"+trust.OtherSite+"\n")
+		_, err = io.WriteString(conn, "HTTP/1.0 403 Forbidden\r\n\r\n"+trust.OtherSiteAdvice+"\n")
 	}
 	return err
 }
@@ -160,7 +163,7 @@ func otherSiteStatus() []byte {
 		{Name: ":status", Value: "200"},
 		{Name: "content-type", Value: "application/grpc"},
 		{Name: "grpc-status", Value: strconv.Itoa(int(codes.PermissionDenied))},
-		{Name: "grpc-message", Value: trust.OtherSite},
+		{Name: "grpc-message", Value: trust.OtherSiteAdvice},
 	} {
 		_ = encoder.WriteField(field) // a buffer takes every write
 	}

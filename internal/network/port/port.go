@@ -74,7 +74,8 @@ type Port struct {
 	Refuse func(method string) error
 	// Enter, if set, may add to the context of a permitted gRPC call, before its request is read.
 	Enter func(ctx context.Context, method string) context.Context
-	// Sites, if set, places callers. A client of another site is refused, and Charge, if set, is told the size of that refusal.
+	// Sites, if set, places callers. A client that is not of this site is refused.
+	// Charge, if set, is told the size of each refusal that goes to another site.
 	Sites  *sites.Map
 	Charge func(site string, bytes int)
 

@@ -1,7 +1,7 @@
 // Package sites tells from a caller's address which site it is in.
 //
-// Only feeds are held to the budgets, so a node takes no other call from another site. A client's
-// certificate cannot say where it is, since one folder is copied to wherever it is needed.
+// Only feeds are held to the budgets, so a node takes no other call from another site, or from an address that
+// shows no site. A client's certificate cannot say where it is, since one folder is copied to wherever it is needed.
 package sites
 
 import (
@@ -158,10 +158,21 @@ func subnetOf(address netip.Addr) netip.Prefix {
 }
 
 // Elsewhere returns the other site that a caller is in, or "" if it is in this one or nothing shows where it is.
+func (m *Map) Elsewhere(caller, called netip.Addr) string {
+	if site := m.Place(caller, called); site != m.own {
+		return site
+	}
+	return ""
+}
+
+// Own returns the site of the node that has the map.
+func (m *Map) Own() string { return m.own }
+
+// Place returns the site that a caller is in, or "" if nothing shows where it is. A map without sites places all callers in its own.
 // The smallest network that has the caller decides, and a site that is given none has the subnets of its nodes.
 // Failing that, a caller is in the site of the nodes in its subnet.
 // To refuse a trainer by mistake would be an outage, so any sign of this site wins.
-func (m *Map) Elsewhere(caller, called netip.Addr) string {
+func (m *Map) Place(caller, called netip.Addr) string {
 	caller = caller.Unmap().WithZone("")
 	table := m.table.Load()
 	for _, given := range table.given {
@@ -171,13 +182,13 @@ func (m *Map) Elsewhere(caller, called netip.Addr) string {
 		if subnet := subnetOf(caller); subnet.Bits() > given.Bits() && slices.Contains(table.defaults, subnet) {
 			break
 		}
-		if given.site == m.own {
-			return ""
+		if slices.Contains(table.given, network{given.Prefix, m.own}) {
+			return m.own
 		}
 		return given.site
 	}
-	if caller.IsLoopback() || subnetOf(called).Contains(caller) {
-		return ""
+	if len(table.resolved) == 0 || caller.IsLoopback() || subnetOf(called).Contains(caller) {
+		return m.own
 	}
 	site := ""
 	for _, subnet := range table.subnets {
@@ -185,7 +196,7 @@ func (m *Map) Elsewhere(caller, called netip.Addr) string {
 			continue
 		}
 		if subnet.site == m.own {
-			return ""
+			return m.own
 		}
 		site = subnet.site
 	}

@@ -76,3 +76,31 @@ func TestAWideNetworkTakesNoSubnetFromASiteThatIsGivenNone(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerThatNothingPlacesIsInNoSite(t *testing.T) {
+	monitoring := netip.MustParsePrefix("192.168.0.0/16")
+	m := NewMap("training")
+	place := func(caller string) string {
+		return m.Place(netip.MustParseAddr(caller), netip.MustParseAddr("10.0.0.1"))
+	}
+	if got := place("10.7.0.1"); got != "training" {
+		t.Errorf("a map without sites places a caller in %q", got)
+	}
+	m.Set([]Site{
+		{Name: "europe", Networks: []netip.Prefix{monitoring}, Nodes: []string{"10.1.0.1:1"}},
+		{Name: "training", Networks: []netip.Prefix{monitoring}, Nodes: []string{"10.0.0.1:1", "10.0.5.1:1"}},
+	})
+	m.refresh(t.Context())
+	for caller, want := range map[string]string{
+		"10.7.0.1":    "",
+		"10.0.0.77":   "training",
+		"10.0.5.77":   "training",
+		"127.0.0.1":   "training",
+		"10.1.0.77":   "europe",
+		"192.168.3.4": "training", // both sites are given its network
+	} {
+		if got := place(caller); got != want {
+			t.Errorf("%s is placed in %q, and should be in %q", caller, got, want)
+		}
+	}
+}

@@ -62,8 +62,11 @@ const distrust = "not trusted: "
 // Distrusted reports whether an error is of that kind. gRPC passes on only its text.
 func Distrusted(err error) bool { return err != nil && strings.Contains(err.Error(), distrust) }
 
-// OtherSite is why a node turns away a client whose address is in another site.
+// OtherSite is why a node turns away a client whose address is in another site, or in none.
 const OtherSite = distrust + "that node takes no calls from another site, since no budget would count them: run this in its site"
+
+// OtherSiteAdvice is all that such a client is told. Clients know the refusal by OtherSite alone, which earlier releases send.
+const OtherSiteAdvice = OtherSite + ". If it is there, add its address to that site's `networks`"
 
 // OtherSiteAlert returns the TLS record that says so before any handshake: the fatal alert access_denied.
 func OtherSiteAlert() []byte { return []byte{0x15, 3, 3, 0, 2, 2, 49} }
@@ -78,7 +81,7 @@ const otherRole = "give the address of that kind of node"
 // explain adds what to do about a handshake that failed.
 func explain(err error) error {
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Err.Error() == "tls: access denied" {
-		return errors.New(OtherSite)
+		return errors.New(OtherSiteAdvice)
 	}
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return errors.New(distrust + "the other end does not use TLS: give --tls to both ends, or to neither")

@@ -50,7 +50,7 @@ func Parse(text []byte) (*Config, error) {
 	if len(document.Content) > 0 {
 		root = root.child("", document.Content[0])
 	}
-	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}, networks: claims{}}
+	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}}
 	config := p.config(root)
 	if mistake != nil {
 		return nil, mistake
@@ -59,7 +59,7 @@ func Parse(text []byte) (*Config, error) {
 }
 
 // parser holds what must be unique across the sections of a file.
-type parser struct{ sites, nodes, addresses, networks claims }
+type parser struct{ sites, nodes, addresses claims }
 
 func (p parser) config(f field) *Config {
 	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "origin", "regions", "links")
@@ -142,15 +142,17 @@ func (p parser) origin(f field) Origin {
 		Egress: optional(fields["egress"], 0, parseBudget),
 		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
 
-		Networks: p.networkList(fields["networks"]),
+		Networks: networkList(fields["networks"]),
 	}
 }
 
-func (p parser) networkList(f field) []netip.Prefix {
+// networkList reads one site's networks. Several sites may have the same one: that of machines which reach each without crossing a link.
+func networkList(f field) []netip.Prefix {
 	var networks []netip.Prefix
+	listed := claims{}
 	for _, item := range f.list(0, "") {
 		network := required(item, "10.1.0.0/16", parseNetwork)
-		p.networks.add(item, network.String())
+		listed.add(item, network.String())
 		networks = append(networks, network)
 	}
 	return networks
@@ -167,7 +169,7 @@ func parseNetwork(text string) (netip.Prefix, error) {
 func (p parser) region(f field, shape partition.Shape) Region {
 	fields := f.section("name", "relays", "networks")
 	region := Region{Name: p.sites.add(fields["name"], required(fields["name"], "europe", parseName))}
-	region.Networks = p.networkList(fields["networks"])
+	region.Networks = networkList(fields["networks"])
 	for _, item := range fields["relays"].list(2, "so that the region is fed while one is down") {
 		region.Relays = append(region.Relays, p.relay(item, shape))
 	}

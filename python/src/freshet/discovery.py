@@ -109,7 +109,10 @@ class Discovery:
         resting = {address for address, at in self._refused.items() if time.monotonic() - at < _REFUSAL_REST}
         asked = [node for address, node in self._relays.items() if address not in resting]
         if not asked:
-            raise FreshetError("the relays take no calls from another site: run this in their site")
+            raise FreshetError(
+                "the relays take no calls from another site: run this in their site. "
+                "If it is there, add its address to that site's `networks`"
+            )
         try:
             return describe(asked, timeout, linger=_LINGER)
         finally:
