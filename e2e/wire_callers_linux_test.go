@@ -13,7 +13,6 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/knownbug"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
 )
@@ -72,9 +71,6 @@ func TestAPlainHostRefusesACallerOfAnotherSite(t *testing.T) {
 
 // A job in the training site keeps trying a host in Europe. The host has no share of the link to charge its refusals to.
 func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, `while a caller kept trying, europe>training was over its budget`) {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
 	host, back := r.startHost(), wireToEurope.Reverse()
 	machine, err := r.wan.AddMachine(wireOrigin)

@@ -213,7 +213,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
 - [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)
-- [A refused caller can still put a link over its budget](bug-callers-in-no-budget.md) (open)
+- [A refused caller that kept trying put a link over its budget](bug-callers-in-no-budget.md)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)

@@ -1,9 +1,16 @@
-# A refused caller can still put a link over its budget
+# A refused caller that kept trying put a link over its budget
 
-**Open.** It breaks promise 3, and is what the fix for [bug 68](bug-68-uncounted-traffic.md) leaves.
+**How it showed.** A job in the training site tried a plain host in Europe some hundreds of times a second. The host's refusals went over a budget of 400 kbit/s.
 
-**Found by.** The author of that fix, who listed them as limits.
+**Found by.** The author of the fix for [bug 68](bug-68-uncounted-traffic.md), who listed it as a limit.
 
-**A refused caller that keeps trying fills the link.** What it sends is in no budget, since it is not a node. Origin nodes and relays charge their refusals to the link, but a plain host has no share to charge.
-In `TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget`, some hundreds of tries a second put a host's answers over a budget of 400 kbit/s.
-No node can close this altogether, since the caller's packets have crossed before it hears of them. Only a firewall in the caller's site can.
+**Cause.** Origin nodes and relays charge their refusals to the link, but a plain host has no share to charge. Most of a refusal's bytes are the kernel's, which answers a SYN before the node hears of it.
+
+**Fix.** Where it cannot charge a refusal, a node tells an address why 20 times in a minute. Then it has the kernel [drop that address's SYNs](../internal/network/port/blocklist.go) for a minute, with a filter on the listening socket.
+That also stops the caller's 2 KB of TLS. The same case now fills 13% of the budget in its first window, and next to nothing afterward.
+
+**Tests.** `TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget`, and without root `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile`.
+
+**Cost.** Such a caller sees timeouts in place of the reason. If its address is in no site and is shared with a relay or host, as behind NAT, that node's new connections wait too.
+
+**What it leaves.** [The first tries](bug-first-try-of-a-refused-client.md) of each address. A node blocks 128 addresses at a time, and only on Linux, where the kernel allows socket filters. It resets the others without a word.

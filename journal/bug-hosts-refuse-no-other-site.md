@@ -12,4 +12,4 @@ The relay sends subnets and not names, so that thousands of hosts look nothing u
 **Tests.** `TestAPlainHostRefusesACallerOfAnotherSite`, which needs root.
 
 **Cost.** `Describe` has two new fields. Behind a relay of an earlier release, a host refuses nobody. Lookups, scrapes and probes that used to reach a host across a link are refused.
-A stolen relay can have its region's hosts refuse new connections of their own clients, until they ask another relay. A host has no share of a link, so [its refusals are in no budget](bug-callers-in-no-budget.md).
+A stolen relay can have its region's hosts refuse their own clients, until they ask another relay. A host has no share of a link, so [its refusals were in no budget](bug-callers-in-no-budget.md).

@@ -47,6 +47,8 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 	p.guard.refused(conn.RemoteAddr().String(), reason)
 	if p.Charge != nil && site != "" {
 		p.Charge(site, refusalBytes)
+	} else if !p.blocklist.note(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr()), time.Now()) {
+		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
 	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && sayOtherSite(conn, first) == nil {

@@ -82,6 +82,7 @@ type Port struct {
 	guard           *guard
 	connections     connections
 	admitted        *admitted
+	blocklist       *blocklist
 	calls           *calls
 	memory          *memory
 	evictions       *evictions
@@ -124,7 +125,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		memory:        newMemory(),
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
-	p.evictions = newEvictions(p.Metrics)
+	p.evictions, p.blocklist = newEvictions(p.Metrics), newBlocklist(p.listener)
 	p.GRPC = grpc.NewServer(slices.Concat(p.defaultOptions(), options)...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.HTTP.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
@@ -177,6 +178,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
 		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
+		tasks.Go(func() error { p.keepReleasing(ctx); return nil })
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()

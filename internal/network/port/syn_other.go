@@ -2,6 +2,12 @@
 
 package port
 
-import "syscall"
+import (
+	"net"
+	"net/netip"
+	"syscall"
+)
 
 func limitAnswersToSYNs(_, _ string, _ syscall.RawConn) error { return nil }
+
+func dropSYNs(*net.TCPListener, []netip.Addr) {}

@@ -1,0 +1,92 @@
+package port
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Even a refusal puts some hundreds of bytes on a link, most of them the kernel's. Where no budget can be
+// charged for them, a caller that keeps trying gets no answer at all: the kernel drops its SYNs.
+const (
+	// freeRefusals is how often an address is told why it is refused, before it is blocked.
+	freeRefusals = 20
+	// blockFor is how long it is then blocked, and how long a refusal counts.
+	blockFor = time.Minute
+	// mostBlocked addresses fit in a socket's filter on any kernel. Of more, the newest are left out.
+	mostBlocked = 128
+	// mostRefused bounds the addresses whose refusals are counted.
+	mostRefused = 4096
+)
+
+// blocklist counts the refusals that no budget pays for, and keeps the listener's filter. It is safe for concurrent use.
+type blocklist struct {
+	listener *net.TCPListener
+
+	mu      sync.Mutex
+	refused map[netip.Addr]*refusedCaller
+	blocked []netip.Addr
+}
+
+type refusedCaller struct {
+	called   netip.Addr
+	refusals int
+	until    time.Time
+}
+
+func newBlocklist(listener *net.TCPListener) *blocklist {
+	return &blocklist{listener: listener, refused: map[netip.Addr]*refusedCaller{}}
+}
+
+// note counts a refusal. It reports whether the caller is still to be told the reason.
+func (b *blocklist) note(caller, called netip.Addr, now time.Time) (tell bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	entry := b.refused[caller]
+	if entry == nil {
+		if len(b.refused) == mostRefused {
+			return false
+		}
+		entry = &refusedCaller{called: called, until: now.Add(blockFor)}
+		b.refused[caller] = entry
+	}
+	entry.refusals++
+	if entry.refusals == freeRefusals && len(b.blocked) < mostBlocked {
+		entry.until = now.Add(blockFor)
+		b.blocked = append(b.blocked, caller)
+		dropSYNs(b.listener, b.blocked)
+	}
+	return entry.refusals <= freeRefusals
+}
+
+// release forgets the callers whose time is up, and those that would now be served.
+func (b *blocklist) release(now time.Time, served func(caller, called netip.Addr) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.refused, func(caller netip.Addr, entry *refusedCaller) bool {
+		return !now.Before(entry.until) || served(caller, entry.called)
+	})
+	before := len(b.blocked)
+	b.blocked = slices.DeleteFunc(b.blocked, func(caller netip.Addr) bool { return b.refused[caller] == nil })
+	if len(b.blocked) != before {
+		dropSYNs(b.listener, b.blocked)
+	}
+}
+
+// keepReleasing runs until ctx ends.
+func (p *Port) keepReleasing(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			p.blocklist.release(now, func(caller, called netip.Addr) bool { return p.Sites.Place(caller, called) == p.Sites.Own() })
+		}
+	}
+}
