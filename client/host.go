@@ -15,6 +15,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -150,7 +151,8 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
 	}
-	if err := expiryOf(sent, page.GoodFor).check(h.Name()); err != nil {
+	damage := answer.CheckScan(request, page)
+	if err := cmp.Or(expiryOf(sent, page.GoodFor).check(h.Name()), hostError(h.connection, damage)); err != nil {
 		return nil, nil, err
 	}
 	return rows, page.NextPageToken, nil
@@ -190,19 +192,21 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, table Table, ids []uint64) (*Rows, error) {
 	sent := time.Now()
 	var answered peer.Peer
-	answer, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, &freshetv1.LookupRequest{Table: table.Name, Ids: ids}, grpc.Peer(&answered))
+	request := &freshetv1.LookupRequest{Table: table.Name, Ids: ids}
+	response, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, request, grpc.Peer(&answered))
 	if err == nil {
-		err = checkRegion(&answered, answer.Region, region)
+		err = checkRegion(&answered, response.Region, region)
 	}
 	if err != nil {
 		return nil, hostError(connection, err)
 	}
-	rows, err := parseRows(table, ids, answer)
+	rows, err := parseRows(table, ids, response)
 	if err != nil {
 		return nil, hostError(connection, err)
 	}
-	rows.expiry = expiryOf(sent, answer.GoodFor)
-	if err := rows.expiry.check(answer.Host); err != nil {
+	rows.expiry = expiryOf(sent, response.GoodFor)
+	damage := answer.CheckLookup(request, response)
+	if err := cmp.Or(rows.expiry.check(response.Host), hostError(connection, damage)); err != nil {
 		return nil, err
 	}
 	return rows, nil
@@ -220,6 +224,9 @@ func checkRegion(answered *peer.Peer, got, want string) error {
 
 // hostError turns a refusal into its type, and says where any other error came from.
 func hostError(connection *grpc.ClientConn, err error) error {
+	if err == nil {
+		return nil
+	}
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*freshetv1.NotReady); ok {
 			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration(), ready: refusal.ReadyPartitions}

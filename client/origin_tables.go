@@ -35,7 +35,7 @@ func (o *Origin) ConfirmedTables(ctx context.Context) ([]Table, error) {
 // List returns a page of a partition's rows. Like Read, it waits through a change of leader.
 func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	group := partition.ID(request.Partition).Group(o.shape.Groups)
-	page, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.List, request)
+	page, err := o.leaders.List(ctx, group, request)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", request.Table, err)
 	}

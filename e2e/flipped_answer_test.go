@@ -11,14 +11,10 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The interceptor stands for a bit that flips in a buffer at either end, where TLS does not cover the answer.
 func TestABitThatFlipsInAnAnswerIsNoticed(t *testing.T) {
-	if knownbug.StillFails(t, "was published, and the client returned 01") {
-		return
-	}
 	c := start(t, smallest())
 	published := client.Encode(nil, client.FP32, []float32{1, 2, 3, 4})
 	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: published})

@@ -94,7 +94,15 @@ type LookupResponse struct {
 	GoodFor *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
 	// The host's region. Take no answer from another than you expect: a host that
 	// was moved there on an empty folder may serve older rows than it did.
-	Region        string `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	// Guards the answer in the buffers that TLS does not cover, or is 0 for none. If it does not match, ask again.
+	// It is the 64-bit XXH3 of these little-endian 64-bit words:
+	//
+	//	the XXH3 of the request's table
+	//	the XXH3 of three words for each row: its id, its version, and 0 if it was not found or else 1 + its bytes in values
+	//	the XXH3 of values
+	//	good_for in nanoseconds, or 0 if it is absent
+	Checksum      uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +184,13 @@ func (x *LookupResponse) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *LookupResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -270,8 +285,10 @@ type ScanResponse struct {
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// These two are as in LookupResponse.
-	GoodFor       *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
-	Region        string               `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	GoodFor *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
+	Region  string               `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	// As in LookupResponse, with four more words: the request's part and parts, the XXH3 of its page_token, and that of next_page_token.
+	Checksum      uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +370,13 @@ func (x *ScanResponse) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *ScanResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // NotReady is the error detail with which a host refuses. Ask another host
@@ -445,7 +469,7 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"7\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xd6\x01\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xf2\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
@@ -453,14 +477,15 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
-	"\x06region\x18\a \x01(\tR\x06region\"\x89\x01\n" +
+	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x89\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"\xe4\x01\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\x80\x02\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +
@@ -468,7 +493,8 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\alengths\x18\x04 \x03(\rR\alengths\x12&\n" +
 	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
-	"\x06region\x18\a \x01(\tR\x06region\"\xac\x01\n" +
+	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xac\x01\n" +
 	"\bNotReady\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +

@@ -728,7 +728,9 @@ type ReadResponse struct {
 	// For each id. A row that was not found has a version too.
 	Versions []uint64 `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// For each id; empty if the row was not found.
-	Values        [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// As in LookupResponse, with the values end to end, and no word for good_for.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,13 @@ func (x *ReadResponse) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 var File_freshet_v1_publish_proto protoreflect.FileDescriptor
@@ -843,10 +852,11 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x03 \x01(\bR\tlocalOnly\"B\n" +
+	"local_only\x18\x03 \x01(\bR\tlocalOnly\"^\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values2\x8e\x03\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum2\x8e\x03\n" +
 	"\x0ePublishService\x12K\n" +
 	"\n" +
 	"OpenWriter\x12\x1d.freshet.v1.OpenWriterRequest\x1a\x1e.freshet.v1.OpenWriterResponse\x12B\n" +

@@ -180,7 +180,9 @@ type ListResponse struct {
 	// Where to go on, or zero at the end.
 	Next uint64 `protobuf:"fixed64,4,opt,name=next,proto3" json:"next,omitempty"`
 	// The page is the state of its rows as of this version.
-	AsOf          uint64 `protobuf:"fixed64,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"fixed64,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// As in LookupResponse, with four words in place of good_for: the request's partition and from, then next and as_of.
+	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *ListResponse) GetNext() uint64 {
 func (x *ListResponse) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
+	}
+	return 0
+}
+
+func (x *ListResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -900,13 +909,14 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12%\n" +
-	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\"}\n" +
+	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\"\x99\x01\n" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\fR\x06values\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x06R\x04next\x12\x13\n" +
-	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\"9\n" +
+	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"9\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +

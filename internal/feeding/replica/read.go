@@ -14,7 +14,7 @@ func (c *Copy) Read(id row.Table, key row.Key, found func(row.Row)) {
 	c.RLock()
 	defer c.RUnlock()
 	rows := c.Partition.Rows
-	found(rows.Get(rows.Existing(id), key))
+	rows.LendKey(rows.Existing(id), key, found)
 }
 
 // List is ScanRows from a key on, under the lock. It also returns the frontier.
@@ -30,13 +30,12 @@ func (c *Copy) ScanRows(id row.Table, from, last row.Key, limit int, found func(
 	rows := c.Partition.Rows
 	if table := rows.Existing(id); table != nil {
 		for slot := range table.Scan(from, last) {
-			r := rows.Read(table, slot)
 			limit--
 			if limit < 0 {
-				next, more = r.Key, true
+				next, more = rows.Read(table, slot).Key, true
 				break
 			}
-			found(rows.Answer(r))
+			rows.Lend(table, slot, found)
 		}
 	}
 	return next, more

@@ -137,13 +137,16 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 			}
 		}
 		rows, key := v.copy.Partition.Rows, keys[first+i]
-		if slots[i] != store.NoSlot {
-			if stored := rows.Read(v.table, slots[i]); stored.Key == key {
-				found(first+i, rows.Answer(stored))
-				continue
-			}
+		use := func(r row.Row) { found(first+i, r) }
+		switch {
+		case slots[i] == store.NoSlot:
+		case v.table.Holds(slots[i], key):
+			rows.Lend(v.table, slots[i], use)
+			continue
+		default:
+			rows.Read(v.table, slots[i]) // it may be the row that is wanted, with a damaged key
 		}
-		found(first+i, rows.Get(v.table, key))
+		rows.LendKey(v.table, key, use)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
@@ -75,20 +76,26 @@ func (f *Finder) Read(ctx context.Context, shape partition.Shape, name string, t
 	whole := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(2 * shape.Groups)
-	for _, part := range (batch.Batch{Table: table, Deletes: ids}).Split(shape, batch.PartRows(table)) {
+	parts := batch.Batch{Table: table, Deletes: ids}.Split(shape, batch.PartRows(table))
+	sums := make([]answer.Part, len(parts))
+	for n, part := range parts {
 		request := &freshetv1.ReadRequest{Table: name, Ids: part.Deletes, LocalOnly: true}
 		calls.Go(func() error {
 			return f.Do(ctx, part.Group, func(ctx context.Context, leader *grpc.ClientConn) error {
-				answer, err := freshetv1.NewPublishServiceClient(leader).Read(ctx, request)
+				some, err := freshetv1.NewPublishServiceClient(leader).Read(ctx, request)
+				if err == nil {
+					err = answer.CheckRead(request, some)
+				}
 				if err != nil {
 					return err
 				}
-				if len(answer.Versions) != len(part.Rows) || len(answer.Values) != len(part.Rows) {
-					return fmt.Errorf("group %d answered %d of %d ids", part.Group, len(answer.Versions), len(part.Rows))
+				if len(some.Versions) != len(part.Rows) || len(some.Values) != len(part.Rows) {
+					return fmt.Errorf("group %d answered %d of %d ids", part.Group, len(some.Versions), len(part.Rows))
 				}
 				for i, at := range part.Rows {
-					whole.Versions[at], whole.Values[at] = answer.Versions[i], answer.Values[i]
+					whole.Versions[at], whole.Values[at] = some.Versions[i], some.Values[i]
 				}
+				sums[n] = answer.Part{Places: part.Rows, Checksum: some.Checksum}
 				return nil
 			})
 		})
@@ -96,7 +103,22 @@ func (f *Finder) Read(ctx context.Context, shape partition.Shape, name string, t
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
+	if err := answer.Join(&freshetv1.ReadRequest{Table: name, Ids: ids}, whole, sums); err != nil {
+		return nil, err
+	}
 	return whole, nil
+}
+
+// List returns a page of a listing from its group's leader. It asks again for one that arrives damaged.
+func (f *Finder) List(ctx context.Context, group int, request *freshetv1.ListRequest) (page *freshetv1.ListResponse, err error) {
+	err = f.Do(ctx, group, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
+		page, err = freshetv1.NewTableServiceClient(leader).List(ctx, request)
+		if err != nil {
+			return err
+		}
+		return answer.CheckList(request, page)
+	})
+	return page, err
 }
 
 // Ask makes a call of the TableService to a group's leader, as Do does.

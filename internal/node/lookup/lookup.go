@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
 // Lookup answers a batch, whole or not at all.
@@ -54,6 +55,7 @@ func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 		return nil, s.Refuse(err)
 	}
 	response.GoodFor = goodFor(b.reader.Expiry())
+	response.Checksum = b.sum.OfLookup(request, response)
 	return response, nil
 }
 
@@ -125,11 +127,13 @@ func (s *Service) readyPartitions() (ready []uint32) {
 type batch struct {
 	reader *serving.Reader
 	keys   []row.Key
+	sum    answer.Sum
 }
 
 // fill takes the keys of some ids, unless it meets one that is outside the shard.
 func (b *batch) fill(held *shardRows, table row.Table, ids []uint64) (outside uint64, ok bool) {
 	b.keys = b.keys[:0]
+	b.sum.Reset()
 	for _, id := range ids {
 		key := table.Key(id)
 		if held.copies[partition.Of(key, len(held.copies))] == nil {
@@ -150,6 +154,8 @@ func (b *batch) readRows(ctx context.Context, table row.Table, response *freshet
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		into := response.Values[i*width:][:width]
 		clear(into[copy(into, r.Value):])
+		b.sum.Add(table, r)
+		b.sum.Pad(width - len(r.Value))
 	})
 }
 
@@ -161,6 +167,7 @@ func (b *batch) readLayers(ctx context.Context, table row.Table, response *fresh
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
 		size += len(r.Value)
+		b.sum.Add(table, r)
 	}); err != nil {
 		return err
 	}

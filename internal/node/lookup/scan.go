@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
 const (
@@ -60,6 +61,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	first, last := part.Keys()
 	page := &freshetv1.ScanResponse{Region: held.region}
 	var layers [][]byte
+	var sum answer.Sum
 	limit := 1 // a single layer can fill an answer
 	if !table.Dense() {
 		limit = min(cmp.Or(int(request.PageSize), pageBytes/table.Width()), mostRows(table))
@@ -73,6 +75,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		if r.Deleted() {
 			return
 		}
+		sum.Add(table, r)
 		page.Ids, page.Versions = append(page.Ids, table.ID(r.Key)), append(page.Versions, uint64(r.Version))
 		if table.Dense() {
 			layers, page.Lengths = append(layers, r.Value), append(page.Lengths, uint32(len(r.Value)))
@@ -92,5 +95,6 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		page.NextPageToken = cursor{partition: at.partition + 1}.token()
 	}
 	page.GoodFor = goodFor(expiry)
+	page.Checksum = sum.OfScan(request, page)
 	return page, nil
 }

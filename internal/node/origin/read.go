@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -39,14 +40,15 @@ func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*fre
 	defer cancel()
 	var response *freshetv1.ReadResponse
 	if request.LocalOnly {
-		response, err = o.readLocally(ctx, id, request.Ids)
+		response, err = o.readLocally(ctx, id, request)
 	} else {
 		response, err = o.leaders.Read(ctx, o.shape, request.Table, id, request.Ids)
 	}
 	return response, asStatus(err)
 }
 
-func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
+func (o *origin) readLocally(ctx context.Context, table row.Table, request *freshetv1.ReadRequest) (*freshetv1.ReadResponse, error) {
+	ids := request.Ids
 	keys, places := make([][]row.Key, o.shape.Groups), make([][]int, o.shape.Groups)
 	for i, id := range ids {
 		key := table.Key(id)
@@ -54,6 +56,7 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 		keys[number], places[number] = append(keys[number], key), append(places[number], i)
 	}
 	response := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}
+	var parts []answer.Part
 	for number := range o.ledgers {
 		if len(keys[number]) == 0 {
 			continue
@@ -65,14 +68,17 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, ids []uint64)
 		if err != nil {
 			return nil, err
 		}
+		var sum answer.Sum
 		if !view.Read(table, keys[number], func(i int, r row.Row) {
 			at := places[number][i]
 			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
+			sum.Add(table, r)
 		}) {
 			return nil, group.ErrNotLeader
 		}
+		parts = append(parts, answer.Part{Places: places[number], Checksum: sum.OfRead(request.Table)})
 	}
-	return response, nil
+	return response, answer.Join(request, response, parts)
 }
 
 // confirmedView returns the rows of a group that this node leads, once they include all that was published before the call.

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
@@ -57,17 +58,22 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 	if !request.WithoutValues {
 		page.Values = make([]byte, 0, limit*id.Width())
 	}
+	var sum answer.Sum
 	err = o.useConfirmed(ctx, partition.ID(request.Partition), func(held *exporter.Copy) {
 		next, frontier := held.List(id, row.Key(request.From), limit, func(r row.Row) {
 			if r.Deleted() {
 				return
 			}
 			page.Ids, page.Versions = append(page.Ids, id.ID(r.Key)), append(page.Versions, uint64(r.Version))
-			if !request.WithoutValues {
+			if request.WithoutValues {
+				sum.AddWithoutValue(id, r)
+			} else {
 				page.Values = append(page.Values, r.Value...)
+				sum.Add(id, r)
 			}
 		})
 		page.Next, page.AsOf = uint64(next), uint64(frontier)
+		page.Checksum = sum.OfList(request, page)
 	})
 	return page, asStatus(err)
 }

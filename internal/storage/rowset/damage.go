@@ -11,7 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
-// Memory flips bits. So whatever serves, sends, saves or compares a row gets it from Read, and
+// Memory flips bits. So whatever serves, sends, saves or compares a row gets it from Read or Lend, and
 // asks Damaged before it lets the result out. There are two checks. The row's checksum shows any
 // bit that flipped in the store. The ceiling shows a version that cannot have been published, even
 // if it has a good checksum. A table also checks its index, so a row that was not found
@@ -35,10 +35,35 @@ type damage struct {
 // Read returns the row in a slot. If the row fails a check, the set is Damaged from then on.
 func (s *Set) Read(table *Table, slot store.Slot) row.Row {
 	stored := table.Row(slot)
-	if stored.Version > s.Ceiling() || !table.Intact(slot) {
+	s.check(table, slot, stored.Version)
+	return stored
+}
+
+// Lend calls use with the Answer for the row in a slot, and checks the row only afterwards. So unless the set
+// is Damaged then, a checksum that use has made is that of the row as it was stored.
+func (s *Set) Lend(table *Table, slot store.Slot, use func(row.Row)) {
+	stored := table.Row(slot)
+	use(s.Answer(stored))
+	s.check(table, slot, stored.Version)
+}
+
+// LendKey is Lend for a key, whose row need not exist. The table may be nil.
+func (s *Set) LendKey(table *Table, key row.Key, use func(row.Row)) {
+	absent := row.Row{Key: key}
+	if table != nil {
+		absent.Version = s.DroppedAt(table)
+		if slot, present := table.Find(key); present {
+			s.Lend(table, slot, use)
+			return
+		}
+	}
+	use(s.Answer(absent))
+}
+
+func (s *Set) check(table *Table, slot store.Slot, version row.Version) {
+	if version > s.Ceiling() || !table.Intact(slot) {
 		s.damage.note(table, slot)
 	}
-	return stored
 }
 
 // CheckArrived holds rows that have just been merged to the checksums that they came with. It must be called before the

@@ -68,15 +68,9 @@ func (s *Set) Existing(id row.Table) *Table { return s.byID[id] }
 func (s *Set) Tables() []*Table { return s.tables }
 
 // Get returns the Answer for a key, which is good only if the set is not Damaged afterwards. The table may be nil.
-func (s *Set) Get(table *Table, key row.Key) row.Row {
-	found := row.Row{Key: key}
-	if table != nil {
-		found.Version = s.DroppedAt(table)
-		if slot, present := table.Find(key); present {
-			found = s.Read(table, slot)
-		}
-	}
-	return s.Answer(found)
+func (s *Set) Get(table *Table, key row.Key) (found row.Row) {
+	s.LendKey(table, key, func(r row.Row) { found = r })
+	return found
 }
 
 // Advance moves the frontier up to a version that has come from upstream.

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -231,13 +232,16 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 		limit = max(1, pageBytes/id.Width())
 	}
 	page := &freshetv1.ListResponse{}
+	var sum answer.Sum
 	next, frontier := node.Copy(at.partition).List(id, row.Key(request.From), limit, func(r row.Row) {
 		if !r.Deleted() {
 			page.Ids, page.Versions = append(page.Ids, id.ID(r.Key)), append(page.Versions, uint64(r.Version))
 			page.Values = append(page.Values, r.Value...)
+			sum.Add(id, r)
 		}
 	})
 	page.Next, page.AsOf = uint64(next), uint64(frontier)
+	page.Checksum = sum.OfList(request, page)
 	if node.Copy(at.partition).Damaged() {
 		node.Close()
 		return nil, errDamaged

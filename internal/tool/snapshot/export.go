@@ -18,6 +18,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
@@ -205,9 +206,12 @@ func (e Export) inherit(name string, from uint64) (piece Piece, usable bool, _ e
 
 func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint64, share float64) (Piece, error) {
 	piece := Piece{Cluster: e.cluster(), File: name, Table: s.table.Name, From: from, Next: from}
+	var requests []*freshetv1.ListRequest
 	var pages []*freshetv1.ListResponse
 	for len(pages) == 0 || piece.Next != 0 && piece.Bytes < e.FileBytes {
-		page, err := patiently(ctx, e.Origin.List, &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: piece.Next})
+		request := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: piece.Next}
+		requests = append(requests, request)
+		page, err := patiently(ctx, e.Origin.List, request)
 		if err != nil {
 			return piece, err
 		}
@@ -217,7 +221,27 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
 	piece.First = pages[0].AsOf
-	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error { return e.writePiece(w, s.table, piece, pages) })
+	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error {
+		err := e.writePiece(w, s.table, piece, pages)
+		// The file has checksums of its own by now, so those of the pages can be let go.
+		for i, page := range pages {
+			if answer.CheckList(requests[i], page) != nil {
+				return errDamagedPage
+			}
+		}
+		return err
+	})
+}
+
+var errDamagedPage = errors.New("rows were damaged in memory before they were written: run the same command again, and check this machine's memory")
+
+func encodeColumns(pages []*freshetv1.ListResponse, rows int) (ids, versions []byte) {
+	ids, versions = make([]byte, 0, 8*rows), make([]byte, 0, 8*rows)
+	for _, page := range pages {
+		ids, _ = binary.Append(ids, binary.LittleEndian, page.Ids) // fails only on a type of no fixed size
+		versions, _ = binary.Append(versions, binary.LittleEndian, page.Versions)
+	}
+	return ids, versions
 }
 
 // writePiece puts the widest types first, which keeps every tensor aligned.
@@ -240,14 +264,15 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 		header.Tensors, data = append(header.Tensors, tensor), append(data, parts...)
 		header.Metadata[checksumKey+tensor.Name] = checksum(sum)
 	}
-	ids, versions := make([]byte, 0, 8*piece.Rows), make([]byte, 0, 8*piece.Rows)
+	ids, versions := encodeColumns(pages, piece.Rows)
 	for _, page := range pages {
-		ids, _ = binary.Append(ids, binary.LittleEndian, page.Ids) // fails only on a type of no fixed size
-		versions, _ = binary.Append(versions, binary.LittleEndian, page.Versions)
 		values = append(values, page.Values)
 	}
 	add("ids", "I64", []int64{int64(piece.Rows)}, ids)
 	add("versions", "I64", []int64{int64(piece.Rows)}, versions)
+	if idsAgain, versionsAgain := encodeColumns(pages, piece.Rows); !slices.Equal(ids, idsAgain) || !slices.Equal(versions, versionsAgain) {
+		return errDamagedPage // the copies that were summed are not those of the pages
+	}
 	if table.Dimension > 0 {
 		add("weight", types[table.Format], []int64{int64(piece.Rows), elements(table.Format, table.Width())}, values...)
 	}

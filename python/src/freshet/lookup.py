@@ -15,7 +15,7 @@ from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 from freshet.arrays import Positions, split
 from freshet.discovery import Host, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
-from freshet.rows import Rows
+from freshet.rows import DamagedAnswerError, Rows
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
 
 #: A generator of its own, so that lookups do not disturb a program that has seeded the shared one.
@@ -201,6 +201,8 @@ class Lookup:
                 self._unanswered -= int(new)
         except FreshetError as error:
             self.failures.append(error)
+            if isinstance(error, DamagedAnswerError):
+                self._unreachable.add(host)  # which gives it a second try, if there is no other
         except grpc.RpcError as error:
             refusal = _refusal(error)
             if refusal:

@@ -11,6 +11,7 @@ import grpc
 import numpy as np
 from numpy.typing import NDArray
 
+from freshet.answers import read_intact
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch
 from freshet.credentials import Credentials, Folder
@@ -247,13 +248,14 @@ class Publisher:
 def _try_read(node: Node, request: ReadRequest) -> ReadResponse | None:
     """Returns None after a failure that may pass."""
     try:
-        return node.read(request, _READ_TIMEOUT).result()
+        answer = node.read(request, _READ_TIMEOUT).result()
     except ValueError:  # its connection has just been closed
         return None
     except grpc.RpcError as error:
         if transient(error):
             return None
         raise
+    return answer if read_intact(request, answer) else None
 
 
 def _wait(answer: Answer, deadline: float) -> PublishToGroupResponse:

@@ -3,11 +3,16 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from freshet.answers import lookup_intact
 from freshet.arrays import Ids, Positions
 from freshet.errors import FreshetError
 from freshet.formats import decode
 from freshet.table import Table
 from freshet.v1.lookup_pb2 import LookupResponse
+
+
+class DamagedAnswerError(FreshetError):
+    """An answer has failed its checksum."""
 
 
 class Rows:
@@ -31,17 +36,20 @@ class Rows:
         return decode(self.table.format, self.values)
 
     def take(self, positions: Positions, answer: LookupResponse) -> None:
-        """Fills in rows from a host's answer, once that is seen to have the shape of the question."""
+        """Fills in rows from a host's answer, once that is seen to fit the question and its checksum."""
         count, values = len(positions), np.frombuffer(answer.values, np.uint8)
         size = sum(answer.lengths) if self.table.dense else count * self.table.width
         if len(answer.versions) != count or len(answer.found) != count or len(values) != size:
             raise FreshetError(f"the answer of host {answer.host} does not fit {count} rows of {self.table.name!r}")
+        versions, found = np.fromiter(answer.versions, np.uint64, count), np.fromiter(answer.found, np.bool_, count)
+        rows = values.reshape(1, -1).copy() if self.table.dense else values.reshape(count, -1)
+        if not lookup_intact(self.table.name, self.ids[positions], versions, found, rows, answer):
+            raise DamagedAnswerError(f"the answer of host {answer.host} was damaged in memory, there or here")
         if self.table.dense:
-            self.values = values.reshape(1, -1).copy()
+            self.values = rows
         else:
-            self.values[positions] = values.reshape(count, -1)
-        self.versions[positions] = np.fromiter(answer.versions, np.uint64, count)
-        self.found[positions] = np.fromiter(answer.found, np.bool_, count)
+            self.values[positions] = rows
+        self.versions[positions], self.found[positions] = versions, found
         self.answered[positions] = True
 
     def forget(self, positions: Positions) -> None:

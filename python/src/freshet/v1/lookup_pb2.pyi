@@ -18,7 +18,7 @@ class LookupRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class LookupResponse(_message.Message):
-    __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region")
+    __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
     VALUES_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
@@ -26,6 +26,7 @@ class LookupResponse(_message.Message):
     HOST_FIELD_NUMBER: _ClassVar[int]
     GOOD_FOR_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     values: bytes
     versions: _containers.RepeatedScalarFieldContainer[int]
     found: _containers.RepeatedScalarFieldContainer[bool]
@@ -33,7 +34,8 @@ class LookupResponse(_message.Message):
     host: str
     good_for: _duration_pb2.Duration
     region: str
-    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ...) -> None: ...
+    checksum: int
+    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ("table", "page_token", "page_size", "part", "parts")
@@ -50,7 +52,7 @@ class ScanRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("ids", "values", "versions", "lengths", "next_page_token", "good_for", "region")
+    __slots__ = ("ids", "values", "versions", "lengths", "next_page_token", "good_for", "region", "checksum")
     IDS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
@@ -58,6 +60,7 @@ class ScanResponse(_message.Message):
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     GOOD_FOR_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
     versions: _containers.RepeatedScalarFieldContainer[int]
@@ -65,7 +68,8 @@ class ScanResponse(_message.Message):
     next_page_token: bytes
     good_for: _duration_pb2.Duration
     region: str
-    def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ...) -> None: ...
+    checksum: int
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class NotReady(_message.Message):
     __slots__ = ("host", "partition", "reason", "age", "ready_partitions")

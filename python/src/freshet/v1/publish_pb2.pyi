@@ -146,9 +146,11 @@ class ReadRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., local_only: bool = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("versions", "values")
+    __slots__ = ("versions", "values", "checksum")
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
     values: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, versions: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    checksum: int
+    def __init__(self, versions: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ..., checksum: _Optional[int] = ...) -> None: ...
