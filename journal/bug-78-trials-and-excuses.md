@@ -17,4 +17,4 @@ And a relay that is slow to send, which only real work shows, waited 6, 12 and t
 
 **Not shown.** Neither scenario has passed whole with these fixes, and neither has been run at its own size. One run of each, at 24 and 32 MB, had cores that were 95% busy, and is void.
 Both failed, from the fifth fault on, with healthy nodes named and rows refused. They showed two mistakes in the fixes for [71](bug-71-relays-that-come-and-go.md) and [80](bug-80-siblings-cut-apart.md), since mended.
-That fault, the lossy card, was then run alone on cores with room. `sick-origin` passed. `sick-relay` in a mesh failed no row, but [still moved an import too often](bug-lossy-relay-passes-its-probe.md).
+That fault, the lossy card, was then run alone on cores with room. `sick-origin` passed. `sick-relay` in a mesh failed no row, but [moved an import too often](bug-lossy-relay-passes-its-probe.md).

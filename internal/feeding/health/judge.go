@@ -274,12 +274,19 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 
 func (j *Judge) stepProbing(now time.Duration, r *record) {
 	switch {
-	case j.hasSymptoms(now, r) || r.failing.Level() > noticeable || now >= r.until && !r.carrying.Lasts():
+	case j.hasSymptoms(now, r) || r.failing.Level() > noticeable || j.losesPacketsAlone(now, r) || now >= r.until && !r.carrying.Lasts():
 		r.until = now + r.betweenProbes.Next()
 		j.move(r, Sick)
 	case now >= r.until:
 		j.beginTrial(now, r)
 	}
+}
+
+// losesPacketsAlone reports whether a relay is losing many packets, and no sibling has lately lost any to show that the link is the cause.
+// A probe may be a few packets a second, so a lossy card has too many lucky moments for its loss to last.
+func (j *Judge) losesPacketsAlone(now time.Duration, r *record) bool {
+	lossy := func(sibling *record) bool { return now-sibling.lastLoss < j.firstBackoff() }
+	return r.lastHeavyLoss == now && !slices.ContainsFunc(j.siblings(r), lossy)
 }
 
 // condemn puts a verdict in force. The witness is acquitted, so that a partition always has a relay without one.
