@@ -8,11 +8,9 @@ all regions refused for about four minutes, nearly as long as the writers ran. T
 1. **An origin node keeps to its share of a link, though the others are idle.** On that seed's 1.8 Mbit/s, a layer of 3 MB takes 40 s and not 13, and the bound is 30.
    In the first two runs the frontier stood still from the 15th second, before any fault, with the links about a third full.
    `TestALayerThatAnIdleLinkCouldCarryInTimeMeetsTheBound` shows it with one layer. With `groups: 1`, which gives one node the whole link, it passes.
-2. **Layers that are all due cross side by side,** so each arrives as late as the last. A small layer that changes often is also sent far more often than the bound needs.
-   Mixes that could cross twice within the bound refused for up to 24 s in 200. `TestTwoLayersThatFitTheirConnectionMeetTheBound` shows the first half of that.
+2. A small layer that changes often is sent far more often than the bound needs.
 
-To try next: let origin nodes sublease their shares, as relays do, and have a connection finish one layer before it begins another. Neither has been tried.
-The first changes the leases on which the budget rests, and the second must not let a large layer hold a small one past its deadline.
+To try next: let origin nodes sublease their shares, as relays do. That changes the leases on which the budget rests, and has not been tried.
 
 ## How it showed
 
@@ -23,15 +21,17 @@ In the audit's `large-layers --seed 4242`, layers of up to 3 MB cross a mesh of 
 1. A layer got half of its connection, though it was past the bound and the rows were fresh. That is [bug 38](bug-38-layers-and-rows.md). With that alone mended, the scenario still failed.
 2. A frontier stands still while a large layer crosses, so its source looks slow. In that run a partition moved to a neighbour, and back 24 s later. Each move threw away the part of the layer that had come.
 3. Layers went in the order in which they entered the backlog, which in a new session is that of their keys. So sessions that each last for one layer all send the same one. This was found by reading, and is shown by its test.
+4. Layers of several partitions that were all due crossed side by side, so each arrived as late as the last. Mixes that could cross twice within the bound refused for up to 24 s in 200.
 
 ## The fix
 
 A relay does not leave a source that works until the layer under way has arrived, for at most the bound. The layer with the lowest floor goes first.
+Once any is pressed, a connection sends its partitions' layers one after another, by deadline. One that is due, with under a quarter of the bytes, does not wait.
 
 ## Tests
 
-`TestALayerArrivesThoughTheRouteKeepsChanging` and `TestSessionsThatEachLastForOneLayerSendEveryLayer`.
-The scenario then passed in two runs of two: every node was ready after 94 s and 109 s, of the 120 allowed.
+`TestALayerArrivesThoughTheRouteKeepsChanging`, `TestSessionsThatEachLastForOneLayerSendEveryLayer`, `TestTwoLayersThatFitTheirConnectionMeetTheBound` and `TestLayersGoByDeadlineButASmallOneThatIsDueDoesNotWait`.
+With the first three causes mended, the scenario passed in two runs of two: every node was ready after 94 s and 109 s, of the 120 allowed.
 In the second, a region that had not restarted refused twice meanwhile, for 9 s each time, as its frontier reached the bound.
 
 ## What it cost

@@ -6,15 +6,11 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Two layers of two partitions keep changing, and share a connection on which each takes under a quarter of the bound.
 // Sent one after the other, neither would be older than three quarters of the bound. Sent side by side, both arrive late.
 func TestTwoLayersThatFitTheirConnectionMeetTheBound(t *testing.T) {
-	if knownbug.StillFails(t, `room on the link, east-host-0 refused for`) {
-		return
-	}
 	w, _, _ := newLayerWorld(t, 0, 400)
 	w.stop(w.named("east-relay-1"))
 	w.run(2 * bound)

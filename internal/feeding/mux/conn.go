@@ -67,6 +67,8 @@ type Conn struct {
 
 	// Only Next uses these.
 	credit layerCredit
+	// lastLayers had the last turn for layers.
+	lastLayers *Stream
 	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
 	promisedAge time.Duration
 	// frameEnded is for EndFrame.

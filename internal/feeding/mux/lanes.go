@@ -23,6 +23,9 @@ import (
 // keptForRows is the share that layers never get. Rows' turns also carry every Progress and every comparison.
 const keptForRows = 1.0 / 16
 
+// muchSmaller is how many times fewer bytes let a stream's layers go ahead of an earlier deadline.
+const muchSmaller = 4
+
 // SetDemand says what the stream has waiting in a lane.
 func (s *Stream) SetDemand(lane Lane, demand priority.Demand) {
 	s.conn.mu.Lock()
@@ -130,18 +133,31 @@ func (c *Conn) countTurn(turn Turn, bytes int) {
 	}
 }
 
-// neediestLayers returns the place in the layers' queue of the stream whose turn it is. That is the first,
-// unless another's deadline needs more than an even part of the lane. The connection's lock is held.
+// neediestLayers returns the place in the layers' queue of the stream whose turn it is. That is the first, unless some target
+// needs more than an even part of the lane. Then streams go one after another, by their deadlines: layers that cross side
+// by side all arrive as late as the last, with values as old as the first. But one that is due and much smaller does not
+// wait behind a large one, which may take longer than the bound. The connection's lock is held.
 func (c *Conn) neediestLayers(now time.Duration) (place int) {
 	if !c.hasBudget() {
 		return 0
 	}
 	queue := c.queues[LayerLane]
-	most := c.credit.share * c.rate / float64(len(queue))
+	evenPart := c.credit.share * c.rate / float64(len(queue))
+	bound := func(place int) priority.Due { return queue[place].demand[LayerLane].Bound }
+	smallestDue := -1
 	for i, stream := range queue {
-		if rate := stream.demand[LayerLane].Target.Rate(now, c.rate); rate > most {
-			place, most = i, rate
+		if bound(i).By < bound(place).By || bound(i).By == bound(place).By && stream == c.lastLayers {
+			place = i
 		}
+		if stream.demand[LayerLane].Target.Rate(now, c.rate) > evenPart && (smallestDue < 0 || bound(i).Bytes < bound(smallestDue).Bytes) {
+			smallestDue = i
+		}
+	}
+	switch {
+	case smallestDue < 0:
+		return 0
+	case muchSmaller*bound(smallestDue).Bytes < bound(place).Bytes:
+		return smallestDue
 	}
 	return place
 }

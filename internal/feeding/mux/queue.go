@@ -156,7 +156,7 @@ func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
 		neediest := queue[place]
 		neediest.round[LayerLane] = queue[0].round[LayerLane]
 		copy(queue[1:], queue[:place])
-		queue[0] = neediest
+		queue[0], c.lastLayers = neediest, neediest
 	}
 	stream := queue[0]
 	queue[0] = nil
