@@ -147,6 +147,7 @@ func (r *run) importSetAside() {
 func (r *run) importSalvage(rescued string) {
 	r.fault("import")
 	r.succeed("P48", "import", rescued)
+	r.succeed("P21", "redelete", rescued)
 }
 
 // A straggler is a trainer that is replaced in a part of the log that the origin then loses.
@@ -219,10 +220,11 @@ func salvageOverrideImport(r *run, site int) Rescue {
 }
 
 func salvageImportOverride(r *run, site int) Rescue {
-	served := r.servedRows(r.find(site)...)
+	served, deleted := r.servedRows(r.find(site)...), r.deletedRows(r.find(site)...)
 	r.importSalvage(r.salvageStopped(r.find(site, "relay")))
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
+	r.mustHaveKept(deleted)
 	return served
 }
 

@@ -218,9 +218,6 @@ func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
 }
 
 func TestADeleteThatOnlyARegionHasOutlivesARestore(t *testing.T) {
-	if knownbug.StillFails(t, "deleted rows are back") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
 	c.publishUsers(trainer, 1, ids, nil)
@@ -237,7 +234,10 @@ func TestADeleteThatOnlyARegionHasOutlivesARestore(t *testing.T) {
 	}
 	c.startAll(relays...)
 	c.overrideOnceRegionsAreSafe()
-	c.mustCommand("import", snapshot)
+	if output := c.mustCommand("import", snapshot); !strings.Contains(output, "has 50 rows that the salvaged copies had deleted") || len(c.model()) != 100 {
+		t.Errorf("the import left %d rows, and said: %s", len(c.model()), output)
+	}
+	c.mustCommand("redelete", snapshot)
 	if back := len(c.model()) - len(trainer.model()); back > 0 {
 		t.Errorf("%d deleted rows are back", back)
 	}

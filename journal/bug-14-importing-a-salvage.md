@@ -19,7 +19,7 @@ Where the origin cannot prove which state is newer, it keeps its own, and the im
 
 **Cost.** A new call, a new flag on a log entry, and a new field in the origin's checkpoints. A member of an earlier release applies the entry without its condition, so finish an upgrade first.
 Earlier releases refuse the new manifest. What an earlier release wrote [needs the operator's word](bug-salvage-of-an-earlier-release.md). During an import, a group's publishes wait
-for two log entries for each 512 KiB of salvaged rows; that was not measured. A delete that only the lost history had is not made again.
+for two log entries for each 512 KiB of salvaged rows; that was not measured. A delete that only the lost history had takes [a step of its own](bug-lost-delete-is-not-made-again.md).
 
 **Not built.** A condition on each row's version, checked as the entry is applied. Members drop tombstones at different times, so they could have decided differently.
 

@@ -11,6 +11,6 @@ The disk that had both came back, was merged, and its folder was removed. Import
 
 **Cost.** Those rows take a new version, or a tombstone, though the import counts them as `UNCHANGED`.
 
-**Left.** A salvage carries no deletes. So of two that are imported one after the other, the older can still add a row that the newer knew to be deleted. Salvaging their folders together avoids that.
+**Left.** An import makes no deletes. So of two salvages that are imported one after the other, the older can still add a row that the newer knew to be deleted, unless `freshet redelete` of the newer came between and had its tombstone. Salvaging their folders together avoids that.
 
 **Found by** a reviewer of the fixes for rescues.

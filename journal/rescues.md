@@ -55,6 +55,7 @@ with the origin's bound and shapes, and the region's real relays.
 
 `salvage` merges its folders by version. The import deletes nothing. The leader finds the fork of the two histories, and takes a row only if it changed after the fork
 and the origin has not written it since. Where it cannot tell, it keeps its own and says so.
+Lost deletes are judged in the same way, and [made again](bug-lost-delete-is-not-made-again.md) only by a step of their own, `freshet redelete`.
 It cannot tell after [an import](bug-merge-undoes-a-rollback.md), or after [a fence with no override](bug-fenced-tail-after-a-loss-of-power.md).
 
 ## The operator's procedure
@@ -63,7 +64,7 @@ It cannot tell after [an import](bug-merge-undoes-a-rollback.md), or after [a fe
 |---|---|
 | no leader, and members are gone for good | `freshet override --accept-data-loss` |
 | a member differs | Restart the nodes on the folders that should stand. Or override: the members that agree stand, and the other's rows are merged. |
-| a region is ahead | Restart the origin on its newer folders. Or override, then `freshet salvage` the `set-aside-*` folders, and `freshet import` that. |
+| a region is ahead | Restart the origin on its newer folders. Or override, then `freshet salvage` the `set-aside-*` folders, and `freshet import` and `freshet redelete` that. |
 
 ## What no design can do
 

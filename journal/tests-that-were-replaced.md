@@ -48,4 +48,5 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestPrintARegionThatIsCatchingUp` | Its budgets are "unconfirmed". | It asserted [bug 69](bug-69-unconfirmed-budget.md). |
 | `TestASalvagedRowIsJudgedFromTheFork` | One doubtful case is now decided, and a harder one has its name. | The ledger remembers which rows a publish left alone. |
 | The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
+| `TestADeleteThatOnlyARegionHasOutlivesARestore`, and the audit's imports of a salvage | They run `freshet redelete` after the import. The test also requires that the import alone deleted nothing, and `restore-import` now checks deletes too. The checker `revived` is unchanged. **Not yet checked.** | That is [the documented procedure](bug-lost-delete-is-not-made-again.md) now. |
 | The other mutants | They patch the new text. | Each plants the same bug. |

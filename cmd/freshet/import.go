@@ -54,12 +54,10 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	job := snapshot.Import{
 		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, TakeDoubtful: c.Doubtful == "take", Progress: progress,
+		Open: c.openWriter, DryRun: c.DryRun,
 	}
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))
-	}
-	if !c.DryRun {
-		job.Open = c.openWriter
 	}
 	outcomes, err := job.Run(ctx)
 	stop()
@@ -82,11 +80,14 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 
 // reportSalvage fails if rows were left out that may be newer than the origin's, unless the operator has chosen that.
 func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
-	columns, doubtful := newColumns(), 0
+	columns, doubtful, deleted := newColumns(), 0, 0
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tNEWER AT THE ORIGIN\tIN DOUBT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Superseded, o.Doubtful)
-		doubtful += o.Doubtful
+		doubtful, deleted = doubtful+o.Doubtful, deleted+o.Deleted+o.DoubtfulDeletes
+	}
+	if deleted > 0 {
+		fmt.Fprintf(columns, "The origin has %d rows that the salvaged copies had deleted. An import deletes nothing: run `freshet redelete %s` next.\n", deleted, c.Paths[0])
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")

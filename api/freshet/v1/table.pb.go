@@ -109,6 +109,9 @@ type ListRequest struct {
 	// Zero, or the `next` of the last page. It stays good for ever, on any node.
 	From          uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
 	WithoutValues bool   `protobuf:"varint,4,opt,name=without_values,json=withoutValues,proto3" json:"without_values,omitempty"`
+	// The ids are wanted for a Rescue. With without_values, they are listed even while
+	// the group is known to have lost publishes, and so may lack some.
+	ForRescue     bool `protobuf:"varint,5,opt,name=for_rescue,json=forRescue,proto3" json:"for_rescue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,13 @@ func (x *ListRequest) GetFrom() uint64 {
 func (x *ListRequest) GetWithoutValues() bool {
 	if x != nil {
 		return x.WithoutValues
+	}
+	return false
+}
+
+func (x *ListRequest) GetForRescue() bool {
+	if x != nil {
+		return x.ForRescue
 	}
 	return false
 }
@@ -364,7 +374,7 @@ type RescueRequest struct {
 	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// The rows end to end. At most one dense layer.
 	Values []byte `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
-	// Rows that the lost history had deleted. `freshet import` sends none.
+	// Rows that the lost history had deleted. `freshet import` only counts those.
 	Deletes []uint64 `protobuf:"fixed64,10,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
 	// The rows are from a member's log, and may never have been published.
 	// They are in doubt if a writer has been fenced since, with no override.
@@ -904,12 +914,14 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n" +
 	"\x11ListTablesRequest\"?\n" +
 	"\x12ListTablesResponse\x12)\n" +
-	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\"|\n" +
+	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12%\n" +
-	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\"\x99\x01\n" +
+	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\x12\x1d\n" +
+	"\n" +
+	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\x99\x01\n" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x16\n" +

@@ -38,7 +38,8 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 	if int(request.Partition) >= o.shape.Partitions {
 		return nil, invalid(fmt.Errorf("partition: there is no partition %d: use 0 to %d", request.Partition, o.shape.Partitions-1))
 	}
-	if err := o.checkNotBehind(partition.ID(request.Partition).Group(o.shape.Groups)); err != nil {
+	forRescue := request.ForRescue && request.WithoutValues
+	if err := o.checkNotBehind(partition.ID(request.Partition).Group(o.shape.Groups)); err != nil && !forRescue {
 		return nil, err
 	}
 	id, limit, bytes := table.ID(), pageRows, pageBytes

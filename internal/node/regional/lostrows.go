@@ -45,7 +45,7 @@ func (n *Node) saveLostRows() {
 	}
 	var notice error
 	if folders := n.Cache.SetAsideFolders(); len(folders) > 0 {
-		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: `freshet salvage` and `freshet import` bring them back; then delete that",
+		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: `freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete that",
 			strings.Join(folders, ", "))
 	}
 	n.lostRowsTrouble.Store(new(errors.Join(failure, notice)))

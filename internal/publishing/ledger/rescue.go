@@ -198,6 +198,8 @@ func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salva
 		judgement.Verdict = Same
 		judgement.ChangedBack = changed <= deposedUpTo(rows.History, fork) &&
 			(wasWrittenAfter(salvaged.Version, fork) || salvaged.Deleted() && salvaged.Version > fork)
+	case salvaged.Deleted() && salvaged.Version <= fork:
+		judgement.Verdict = Superseded // the group has that delete, so its row is the later
 	case value != nil && (exact || c.cameFromRescue(changed)) && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):

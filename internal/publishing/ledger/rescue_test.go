@@ -198,3 +198,16 @@ func TestANewClustersRowsSupersedeNoSalvageOfTheOldOne(t *testing.T) {
 		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
 	}
 }
+
+func TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	f.mustApply(changeOfRow(noon, 1, 1))
+	fork := f.mustApply(changeOfRow(noon, 2, 1))
+	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(fork + 9)
+	for version, want := range map[row.Version]Verdict{fork: Superseded, fork + 1: Lost} {
+		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, lost); !ok || got[0].Verdict != want {
+			t.Errorf("%d after the fork: got %v, %v, want %v", version-fork, got, ok, want)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package salvage
 import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 // merge leaves in into the newer state of each row of one table. Both sets must have followed one history.
@@ -34,4 +35,17 @@ func merge(into, from *rowset.Set, id row.Table) {
 	into.Advance(max(into.Frontier, from.Frontier))
 	into.RaiseHorizon(from.Horizon)
 	ours.SetDropped(max(ours.Dropped, theirs.Dropped))
+}
+
+// deletesOf returns what a set knows to be deleted from one table.
+func deletesOf(rows *rowset.Set, id row.Table) snapshot.Deletes {
+	table := rows.Table(id)
+	// Above its frontier, a set may lack a row only because that has yet to arrive.
+	deletes := snapshot.Deletes{Forgotten: uint64(max(min(rows.Horizon, rows.Frontier), table.Dropped))}
+	for slot := range table.Scan(row.Range{}.Keys()) {
+		if r := rows.Read(table, slot); r.Deleted() {
+			deletes.Tombstones = append(deletes.Tombstones, snapshot.Tombstone{ID: id.ID(r.Key), Version: uint64(r.Version)})
+		}
+	}
+	return deletes
 }

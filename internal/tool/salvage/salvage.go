@@ -46,6 +46,8 @@ type Folders struct {
 	mu sync.Mutex
 	// open holds a partition in memory while one of its tables is being listed.
 	open map[listing]*exporter.Node
+	// deletes holds those of a listing that has ended, until they are taken.
+	deletes map[listing]snapshot.Deletes
 }
 
 // held is what a first reading found of one folder's copy of a partition.
@@ -83,6 +85,7 @@ type listing struct {
 // It fails unless they are of one cluster, and have followed one history.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
 	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*exporter.Node{}}
+	f.deletes = map[listing]snapshot.Deletes{}
 	for _, folder := range folders {
 		if err := f.add(folder); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
@@ -176,6 +179,7 @@ func (f *Folders) Close() (err error) {
 // Salvage says where each partition's rows are from.
 func (f *Folders) Salvage() *snapshot.Salvage {
 	salvage := &snapshot.Salvage{ClusterID: f.id, Partitions: make([]snapshot.SalvagedPartition, len(f.copies))}
+	salvage.HasDeletes, salvage.TakeDeletes = true, f.takeDeletes
 	for p, copies := range f.copies {
 		salvaged := &salvage.Partitions[p]
 		for _, c := range copies {
@@ -242,18 +246,31 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	})
 	page.Next, page.AsOf = uint64(next), uint64(frontier)
 	page.Checksum = sum.OfList(request, page)
+	var deletes snapshot.Deletes
+	if next == 0 {
+		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id)
+	}
 	if node.Copy(at.partition).Damaged() {
 		node.Close()
 		return nil, errDamaged
 	}
-	if next == 0 {
-		node.Close()
-		return page, nil
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.open[at] = node
+	if next == 0 {
+		node.Close()
+		f.deletes[at] = deletes
+	} else {
+		f.open[at] = node
+	}
 	return page, nil
+}
+
+func (f *Folders) takeDeletes(table string, p int) snapshot.Deletes {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	at := listing{table, partition.ID(p)}
+	defer delete(f.deletes, at)
+	return f.deletes[at]
 }
 
 // take returns the partition as the listing's last page left it, or else loads it.

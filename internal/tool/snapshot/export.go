@@ -75,6 +75,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
 	if err := eachSlice(ctx, tables, partitions, func(ctx context.Context, s slice) error {
 		made, err := e.exportSlice(ctx, s, earlier, 1/float64(len(tables)*partitions))
+		if err == nil && e.Salvage != nil && e.Salvage.HasDeletes {
+			err = e.writeDeletes(s)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		pieces[s] = made

@@ -25,8 +25,12 @@ const (
 // Import says what to load.
 type Import struct {
 	Origin *client.Origin
-	// Open is called once the files have passed. If it is nil, rows are only counted.
+	// Open is called once the files have passed, unless they are a salvage.
 	Open func(context.Context) (*client.Publisher, error)
+	// DryRun only counts rows.
+	DryRun bool
+	// Redelete makes a salvage's deletes, in place of importing its rows.
+	Redelete bool
 	// Paths are files, or folders of them. Tables is empty for all that they hold.
 	Paths, Tables []string
 	// Renames gives tensors other names.
@@ -49,6 +53,9 @@ type Outcome struct {
 	// origin has written or deleted since, and those of which it cannot tell.
 	Salvaged             bool
 	Superseded, Doubtful int
+	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
+	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
+	DoubtfulDeletes int
 }
 
 // importer is one run of an Import.
@@ -72,13 +79,16 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	defer ids.file.Close()
 	files, err := m.survey(m.Origin.Tables())
 	if err == nil {
+		err = m.checkDeletes(ctx, files)
+	}
+	if err == nil {
 		err = files.check(ctx, ids, m.Progress)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	run := &importer{Import: m, ids: ids}
-	if m.Open != nil && files.salvage == nil {
+	if !m.DryRun && files.salvage == nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
 		run.publisher, err = m.Open(ctx)
 		if err != nil {
@@ -87,7 +97,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		defer run.publisher.Close()
 	}
 	if err := run.load(ctx, files); err != nil {
-		return nil, fmt.Errorf("%w; some rows may have been published: run the import again to finish it", err)
+		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
 	return run.outcomes, nil
 }
@@ -96,11 +106,17 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	for _, table := range files.tables {
 		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil})
 	}
+	if m.Redelete {
+		return m.rescueDeletes(ctx, files)
+	}
 	m.Progress.begin("importing")
 	if files.salvage != nil {
-		return files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, func(ctx context.Context, rows fileRows) error {
+		if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, func(ctx context.Context, rows fileRows) error {
 			return m.rescueChunk(ctx, files.salvage, rows)
-		})
+		}); err != nil {
+			return err
+		}
+		return m.rescueDeletes(ctx, files)
 	}
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
 		return err

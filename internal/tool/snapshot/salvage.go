@@ -17,10 +17,14 @@ import (
 )
 
 // Salvage marks a snapshot that was read from data folders. Unlike an export it is not the
-// whole model at any time, so a row that it lacks is never deleted, and one that it has may be old.
+// whole model at any time, so importing it deletes no row that it lacks, and one that it has may be old.
 type Salvage struct {
 	ClusterID  clusterid.ID        `json:"cluster_id"`
 	Partitions []SalvagedPartition `json:"partitions"`
+	// HasDeletes says that each table has a file of Deletes for each partition. An earlier release wrote none.
+	HasDeletes bool `json:"has_deletes,omitempty"`
+	// TakeDeletes is for Export, which calls it once it has listed those rows.
+	TakeDeletes func(table string, partition int) Deletes `json:"-"`
 }
 
 // SalvagedPartition says where one partition's rows came from.
@@ -77,22 +81,27 @@ func (m Import) checkSalvage(files *contents) error {
 	return nil
 }
 
+// newRescue returns a request for one of a salvage's slices, with no rows yet.
+func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
+	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun}
+	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
+		position := salvage.Partitions[s.partition].Position
+		request.Highest = uint64(position.Highest)
+		for _, term := range position.Terms {
+			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
+		}
+	}
+	return request
+}
+
 // rescueChunk has the origin take those rows of a salvage that are newer than its own.
 func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileRows) error {
 	versions, err := rows.readVersions()
 	if err != nil {
 		return err
 	}
-	request := &freshetv1.RescueRequest{
-		Table: rows.table.Name, Ids: rows.IDs, Versions: versions, Values: rows.Values, TakeDoubtful: m.TakeDoubtful, DryRun: m.Open == nil,
-	}
-	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
-		position := salvage.Partitions[rows.source.listed.partition].Position
-		request.Highest = uint64(position.Highest)
-		for _, term := range position.Terms {
-			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
-		}
-	}
+	request := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition})
+	request.Ids, request.Versions, request.Values = rows.IDs, versions, rows.Values
 	counts, err := patiently(ctx, m.Origin.Rescue, request)
 	if err != nil {
 		return err

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
+)
+
+type redeleteCommand struct {
+	originFlags
+	Folder   localPath `arg:"" help:"A folder that a salvage made."`
+	Table    []string  `placeholder:"NAME" help:"Only this table."`
+	Doubtful string    `enum:"ask,keep,take" default:"ask" help:"Whether to keep the origin's row or take the salvaged delete, where the origin cannot tell which is newer. Ask keeps it, and fails."`
+	// DryRun shows how many rows would go before any does. It is off by default because it deletes nothing. Turn it on if a
+	// folder may have been tampered with. Nothing was measured. See journal/bug-lost-delete-is-not-made-again.md.
+	DryRun bool `help:"Count the rows, and delete nothing."`
+}
+
+func (*redeleteCommand) Help() string {
+	return "Run this after importing a salvage, which deletes nothing. It deletes a row only if the salvaged copies knew it to be deleted, " +
+		"and the origin has not written it since it lost that delete. The trainer may run. After an interruption, run it again."
+}
+
+func (c *redeleteCommand) Run(ctx context.Context) error {
+	origin, err := c.dialOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	defer origin.Close()
+	progress, stop := showProgress()
+	outcomes, err := snapshot.Import{
+		Origin: origin, Paths: []string{string(c.Folder)}, Tables: c.Table, Others: snapshot.Keep,
+		Redelete: true, DryRun: c.DryRun, TakeDoubtful: c.Doubtful == "take", Progress: progress,
+	}.Run(ctx)
+	stop()
+	if err != nil {
+		return err
+	}
+	columns, doubtful, unknown := newColumns(), 0, 0
+	fmt.Fprintln(columns, "TABLE\tDELETED\tIN DOUBT\tUNKNOWN TO THE SALVAGE")
+	for _, o := range outcomes {
+		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\n", o.Table, o.Deleted, o.DoubtfulDeletes, o.Kept)
+		doubtful, unknown = doubtful+o.DoubtfulDeletes, unknown+o.Kept
+	}
+	if unknown > 0 {
+		fmt.Fprintf(columns, "%d rows are kept that the salvage lacks: they may have been deleted, or the origin may have added them since.\n", unknown)
+	}
+	if c.DryRun {
+		fmt.Fprintln(columns, "This was a dry run: nothing was deleted.")
+	}
+	if err := columns.Flush(); err != nil || doubtful == 0 || c.Doubtful == "keep" {
+		return err
+	}
+	return fmt.Errorf("%d rows were kept, because the origin may have written them after the salvaged copies deleted them: "+
+		"run this again with --doubtful take to delete them, or --doubtful keep to leave them", doubtful)
+}

@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"io"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// dropTombstones does to a stopped host's folder what two bounds would have done.
+func (c cluster) dropTombstones(host *local.Process) {
+	c.t.Helper()
+	cluster, err := config.Load(c.ConfigPath)
+	c.must(err)
+	folder, err := disk.OS(host.Data)
+	c.must(err)
+	id, err := disk.ReadClusterID(folder)
+	c.must(err)
+	owner := disk.Identity{Cluster: cluster.Cluster, Partitions: cluster.Partitions, Groups: cluster.Groups}
+	for _, p := range partition.All(cluster.Partitions) {
+		var rows *rowset.Set
+		c.must(checkpoint.ReadPartition(folder, owner, id, p, func(r io.Reader) (err error) {
+			rows, err = rowset.Load(r)
+			return err
+		}))
+		for _, table := range rows.Tables() {
+			for slot := range table.Scan(row.Range{}.Keys()) {
+				if r := table.Row(slot); r.Deleted() {
+					rows.Advance(max(rows.Frontier, r.Version))
+					rows.RaiseHorizon(r.Version)
+					table.Remove(slot)
+				}
+			}
+		}
+		c.must(checkpoint.WritePartition(folder, owner, id, p, func(w io.Writer) error {
+			_, err := rows.Save(w, noLock{})
+			return err
+		}))
+		rows.Close()
+	}
+}
+
+type noLock struct{}
+
+func (noLock) Lock()   {}
+func (noLock) Unlock() {}
+
+// The backup is so old that the region no longer has the tombstones. Rows that the origin has written since must stay.
+func TestALostDeleteIsMadeAgainThoughItsTombstoneIsGone(t *testing.T) {
+	t.Parallel()
+	for name, overrideFirst := range map[string]bool{"before the override": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, smallest())
+			trainer, ids, added := newTrainer(c.publisher("trainer")), hundredUsers(0), hundredUsers(1000)
+			c.publishUsers(trainer, 1, ids, nil)
+			backups := c.backUpOrigin()
+			c.publishUsers(trainer, 2, ids[:50], ids[50:])
+			c.awaitEqual(trainer)
+			c.restartOn(backups, c.Origins...)
+			c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
+			host, rescued := c.Hosts[0], t.TempDir()
+			c.stopAll(host)
+			c.dropTombstones(host)
+			if output, err := c.salvage(rescued, host.Data); err != nil {
+				t.Fatalf("%v: %s", err, output)
+			}
+			want := `users +50 +0 +0\n`
+			if overrideFirst {
+				c.overrideOnceRegionsAreSafe()
+				trainer.publisher = c.publisher("restarted")
+				c.publishUsers(trainer, 3, slices.Concat(ids[90:], added), nil)
+				want = `users +40 +0 `
+			}
+			c.mustCommand("import", rescued)
+			c.mustCommand("redelete", rescued, "--dry-run")
+			if output := c.mustCommand("redelete", rescued); !regexp.MustCompile(want).MatchString(output) {
+				t.Errorf("got %s", output)
+			}
+			c.mustCommand("redelete", rescued, "--doubtful", "take")
+			if !overrideFirst {
+				c.overrideOnceRegionsAreSafe()
+			}
+			origin := c.origin()
+			c.await(func() error { return c.originHas(origin, trainer, "users", ids) })
+			if overrideFirst {
+				c.must(c.originHas(origin, trainer, "users", added))
+			}
+		})
+	}
+}

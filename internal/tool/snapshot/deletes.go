@@ -1,0 +1,158 @@
+package snapshot
+
+// A salvage also records what its copies knew to be deleted. An import only counts those rows. They are deleted
+// by a step of its own, Import.Redelete, and only where the origin has not written them since it parted from the copies.
+//
+// A copy knows of a delete in two ways. It has the tombstone, or it has had every change up to some version, has dropped
+// the tombstones up to that, and lacks the row. The second proves nothing of a row that the copy's history may
+// never have had, so such a row is never deleted on the operator's word alone.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// Deletes is what salvaged copies knew to be deleted from one table in one partition.
+type Deletes struct {
+	// Forgotten is a version after which every delete left a tombstone. A row that is older, and that the copies lack, was deleted.
+	Forgotten  uint64
+	Tombstones []Tombstone
+}
+
+// Tombstone says that a row did not exist at a version.
+type Tombstone struct{ ID, Version uint64 }
+
+// deletesFile returns the name of a slice's file, and a label that no file of another table or salvage has.
+func (s *Salvage) deletesFile(table client.Table, partition int) (name, label string) {
+	name = fmt.Sprintf("%s-%04d.deletes", table.Name, partition)
+	return name, fmt.Sprintf("%s of %s at %d", name, s.ClusterID, s.Partitions[partition].Position.Highest)
+}
+
+// writeDeletes follows the listing of a slice.
+func (e Export) writeDeletes(s slice) error {
+	deletes := e.Salvage.TakeDeletes(s.table.Name, s.partition)
+	name, label := e.Salvage.deletesFile(s.table, s.partition)
+	return checkpoint.Write(e.Folder, name, label, func(w io.Writer) error {
+		return errors.Join(binary.Write(w, binary.LittleEndian, deletes.Forgotten), binary.Write(w, binary.LittleEndian, deletes.Tombstones))
+	})
+}
+
+func (m Import) readDeletes(salvage *Salvage, s slice) (deletes Deletes, _ error) {
+	folder, err := disk.ReadOnly(m.Paths[0])
+	if err != nil {
+		return deletes, err
+	}
+	name, label := salvage.deletesFile(s.table, s.partition)
+	err = checkpoint.Read(folder, name, label, func(r io.Reader) error {
+		if err := binary.Read(r, binary.LittleEndian, &deletes.Forgotten); err != nil {
+			return err
+		}
+		packed, err := io.ReadAll(r)
+		if err == nil {
+			deletes.Tombstones = make([]Tombstone, len(packed)/binary.Size(Tombstone{}))
+			_, err = binary.Decode(packed, binary.LittleEndian, deletes.Tombstones)
+		}
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("%w: copy the file again, or salvage again", err)
+	}
+	return deletes, err
+}
+
+// checkDeletes finds a bad file of deletes before any row has changed.
+func (m Import) checkDeletes(ctx context.Context, files *contents) error {
+	switch {
+	case files.salvage != nil && files.salvage.HasDeletes:
+		return eachSlice(ctx, files.tables, len(files.salvage.Partitions), func(_ context.Context, s slice) error {
+			_, err := m.readDeletes(files.salvage, s)
+			return err
+		})
+	case m.Redelete:
+		return fmt.Errorf("%s is no salvage, or is from a release that recorded no deletes: give a folder that this release's `freshet salvage` wrote", m.Paths[0])
+	}
+	return nil
+}
+
+// rescueDeletes offers the origin a salvage's deletes. Unless that is what the run is for, they are only counted.
+func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
+	if !files.salvage.HasDeletes {
+		return nil
+	}
+	m.Progress.begin("looking for lost deletes")
+	partitions := len(files.salvage.Partitions)
+	return eachSlice(ctx, files.tables, partitions, func(ctx context.Context, s slice) error {
+		deletes, err := m.readDeletes(files.salvage, s)
+		if err != nil {
+			return err
+		}
+		defer m.Progress.add(1/float64(len(files.tables)*partitions), len(deletes.Tombstones), 16*len(deletes.Tombstones))
+		for some := range slices.Chunk(deletes.Tombstones, chunkRows) {
+			counts, err := m.offerDeletes(ctx, files.salvage, s, some, m.TakeDoubtful)
+			if err != nil {
+				return err
+			}
+			m.count(s.table, func(o *Outcome) { o.DoubtfulDeletes += int(counts.Doubtful) })
+		}
+		return m.offerAbsences(ctx, files.salvage, s, deletes)
+	})
+}
+
+// offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
+func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes) error {
+	if deletes.Forgotten == 0 || m.newRescue(salvage, s).Highest == 0 {
+		return nil // nothing is forgotten, or the origin's versions say nothing of what the copies had
+	}
+	known, err := m.ids.keys(s)
+	if err != nil {
+		return err
+	}
+	table := idOf(s.table)
+	for _, tombstone := range deletes.Tombstones {
+		known = append(known, uint64(table.Key(tombstone.ID)))
+	}
+	slices.Sort(known)
+	request := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true, ForRescue: true}
+	for {
+		page, err := patiently(ctx, m.Origin.List, request)
+		if err != nil {
+			return err
+		}
+		var absent []Tombstone
+		for _, id := range page.Ids {
+			if _, found := slices.BinarySearch(known, uint64(table.Key(id))); !found {
+				absent = append(absent, Tombstone{id, deletes.Forgotten})
+			}
+		}
+		if len(absent) > 0 {
+			counts, err := m.offerDeletes(ctx, salvage, s, absent, false)
+			if err != nil {
+				return err
+			}
+			m.count(s.table, func(o *Outcome) { o.Kept += int(counts.Doubtful) })
+		}
+		if request.From = page.Next; page.Next == 0 {
+			return nil
+		}
+	}
+}
+
+func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, takeDoubtful bool) (*freshetv1.RescueResponse, error) {
+	request := m.newRescue(salvage, s)
+	request.TakeDoubtful, request.DryRun = takeDoubtful, request.DryRun || !m.Redelete
+	for _, deleted := range deletes {
+		request.Deletes, request.Versions = append(request.Deletes, deleted.ID), append(request.Versions, deleted.Version)
+	}
+	counts, err := patiently(ctx, m.Origin.Rescue, request)
+	m.count(s.table, func(o *Outcome) { o.Deleted += int(counts.GetDeleted()) })
+	return counts, err
+}
