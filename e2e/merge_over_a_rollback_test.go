@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,8 +42,9 @@ func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
 	c.awaitStatus(`aside-group-\d-\S+: \d+ rows may be newer there or at the origin`)
 }
 
-// All origin nodes lose power while the leader has a publish that no other node has. Its volume is not mounted at first.
-func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T) {
+// fenceAfterALossOfPower has all origin nodes lose power while the first, which leads, has a publish that no other node has.
+// It starts that node without its volume, and fences the trainer.
+func fenceAfterALossOfPower(t *testing.T) (_ cluster, _ *trainer, volume string) {
 	plan := smallest()
 	plan.Settings = "cluster: e2e\npartitions: 2\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}"
 	c := start(t, plan)
@@ -80,14 +83,19 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 	for _, cable := range cables {
 		cable.setCut(false)
 	}
-	volume := leader.Data + ".unmounted"
+	volume = leader.Data + ".unmounted"
 	c.must(os.Rename(leader.Data, volume))
 	c.must(leader.Start())
 	c.awaitWhole()
 	c.awaitReadyz(leader)
 	c.publisher("trainer") // the fence
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
+	return c, trainer, volume
+}
 
+func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T) {
+	c, trainer, volume := fenceAfterALossOfPower(t)
+	leader, ids := c.Origins[0], hundredUsers(0)
 	c.must(leader.Stop())
 	c.must(errors.Join(os.RemoveAll(leader.Data), os.Rename(volume, leader.Data)))
 	c.must(leader.Start())
@@ -97,5 +105,35 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 	}
 	if rows := c.awaitUsers(c.Hosts[0], ids); !rows.Found[99] {
 		t.Errorf("a host serves the fenced trainer's publish: row 0 is %x, and row 99 is gone", rows.Value(0))
+	}
+}
+
+// The same, but there is an override before the volume returns, and the operator then salvages what the node has set aside.
+func TestAFencedTrainersLastPublishComesBackNeitherByAnOverrideNorByASalvage(t *testing.T) {
+	c, trainer, volume := fenceAfterALossOfPower(t)
+	leader, emptied, ids := c.Origins[0], c.Origins[1], hundredUsers(0)
+	leader.Kill()
+	c.restartOn(nil, emptied)
+	c.overrideOnceRegionsAreSafe()
+	c.must(errors.Join(os.RemoveAll(leader.Data), os.Rename(volume, leader.Data)))
+	c.must(leader.Start())
+	c.awaitStatus(`aside-group-0-\S+: 100 rows may be newer there or at the origin`)
+	origin, rescued := c.origin(), t.TempDir()
+	c.must(c.originHas(origin, trainer, "users", ids))
+
+	kept, err := filepath.Glob(filepath.Join(leader.Data, "aside-*"))
+	c.must(err)
+	if output, err := c.salvage(rescued, kept...); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for _, command := range []string{"import", "redelete"} {
+		if output, err := c.command(command, rescued); err == nil || !strings.Contains(output, "--doubtful take") {
+			t.Errorf("%s did not ask: %v: %s", command, err, output)
+		}
+	}
+	c.must(c.originHas(origin, trainer, "users", ids))
+	c.mustCommand("redelete", rescued, "--doubtful", "take")
+	if left := len(c.model()); left != 50 {
+		t.Errorf("the operator chose the deletes, and %d rows are left", left)
 	}
 }

@@ -229,6 +229,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
+- [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)

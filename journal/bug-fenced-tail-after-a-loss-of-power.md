@@ -14,4 +14,4 @@
 
 **What failed.** At first the rule held for every salvage. But a region's rows were published for sure, and the audit's `restore-relays` found them left in doubt.
 
-**Left.** After an override a tail is still merged whole, unless there has been [an import](bug-merge-undoes-a-rollback.md).
+**Left.** An override and a salvage [each undid this](bug-fenced-tail-after-an-override.md).

@@ -379,6 +379,9 @@ type RescueRequest struct {
 	// The rows are from a member's log, and may never have been published.
 	// They are in doubt if a writer has been fenced since, with no override.
 	FromLog bool `protobuf:"varint,11,opt,name=from_log,json=fromLog,proto3" json:"from_log,omitempty"`
+	// Unless it is zero, rows of this version or later come from entries that may not have been committed.
+	// They are in doubt if a writer has been fenced since, other than by an override.
+	UnsureFrom uint64 `protobuf:"fixed64,12,opt,name=unsure_from,json=unsureFrom,proto3" json:"unsure_from,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
 	// highest version that they had of it. Both are empty for another cluster's rows.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
@@ -468,6 +471,13 @@ func (x *RescueRequest) GetFromLog() bool {
 		return x.FromLog
 	}
 	return false
+}
+
+func (x *RescueRequest) GetUnsureFrom() uint64 {
+	if x != nil {
+		return x.UnsureFrom
+	}
+	return 0
 }
 
 func (x *RescueRequest) GetTerms() []*RescueRequest_Term {
@@ -933,7 +943,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xf2\x02\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\x93\x03\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -942,7 +952,9 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x01(\fR\x06values\x12\x18\n" +
 	"\adeletes\x18\n" +
 	" \x03(\x06R\adeletes\x12\x19\n" +
-	"\bfrom_log\x18\v \x01(\bR\afromLog\x124\n" +
+	"\bfrom_log\x18\v \x01(\bR\afromLog\x12\x1f\n" +
+	"\vunsure_from\x18\f \x01(\x06R\n" +
+	"unsureFrom\x124\n" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +

@@ -3,16 +3,13 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -111,9 +108,7 @@ func (o *origin) writeAside(now time.Duration, aside group.Aside, path string) e
 	if err := disk.WriteClusterID(folder, id); err != nil {
 		return err
 	}
-	return o.ledgers[aside.Group].SetAside(now, aside.Entries, func(p partition.ID, image func(io.Writer) error) error {
-		return checkpoint.WritePartition(folder, o.asides.owner, id, p, image)
-	})
+	return o.ledgers[aside.Group].SetAsideIn(now, aside, folder, o.asides.owner, id)
 }
 
 // describe says, for status, where a group's folders are and what to do about each.
@@ -121,7 +116,7 @@ func (a *asides) describe(group int) (folders []string) {
 	for _, name := range a.list(prefixOf(leftOutPrefix, group)) {
 		state := "it is merging them into the group"
 		if failure := a.failure(name); errors.Is(failure, errUnmerged) {
-			state = fmt.Sprintf("%v. To choose, give that folder to `freshet salvage` and import the result. Then delete it", failure)
+			state = fmt.Sprintf("%v. To choose, give that folder to `freshet salvage`, and the result to `freshet import` and `freshet redelete`. Then delete it", failure)
 		} else if failure != nil {
 			state = fmt.Sprintf("it will try again to merge them: %v", failure)
 		}

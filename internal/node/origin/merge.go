@@ -60,10 +60,14 @@ func (o *origin) mergeAside(ctx context.Context, name string, number int) error 
 	if err != nil {
 		return err
 	}
+	from, err := ledger.ReadProvenance(folder)
+	if err != nil {
+		return err
+	}
 	var doubtful uint64
 	whole := true
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
-		left, all, err := o.mergePartition(ctx, folder, p)
+		left, all, err := o.mergePartition(ctx, folder, from, p)
 		if err != nil {
 			return fmt.Errorf("partition %d: %w", p, err)
 		}
@@ -84,7 +88,7 @@ func (o *origin) mergeAside(ctx context.Context, name string, number int) error 
 }
 
 // mergePartition returns how many rows were in doubt, and whether all changes could be offered.
-func (o *origin) mergePartition(ctx context.Context, folder disk.FS, p partition.ID) (doubtful uint64, all bool, err error) {
+func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger.Provenance, p partition.ID) (doubtful uint64, all bool, err error) {
 	var rows *rowset.Set
 	err = checkpoint.ReadPartition(folder, o.asides.owner, o.cluster.ID(), p, func(r io.Reader) (err error) {
 		if rows, err = rowset.Load(r); err == nil {
@@ -117,7 +121,7 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, p partition
 		}
 		counts, err := leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, &freshetv1.RescueRequest{
 			Table: table, Group: uint32(number), Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Versions: versions,
-			Terms: terms, Highest: uint64(position.Highest), FromLog: true,
+			Terms: terms, Highest: uint64(position.Highest), FromLog: true, UnsureFrom: uint64(from.UnsureFrom),
 		})
 		doubtful += counts.GetDoubtful()
 		return err

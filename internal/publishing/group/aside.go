@@ -18,8 +18,9 @@ import (
 // Aside is a member's state, which is about to be given up.
 type Aside struct {
 	Group int
-	// Entries follow those that the machine has applied.
-	Entries [][]byte
+	// Entries follow those that the machine has applied. The first Committed of them are known to be committed.
+	Entries   [][]byte
+	Committed int
 	// Outvoted says that the rows are thought to be wrong. Otherwise they are good, and the group may lack some.
 	Outvoted bool
 }
@@ -94,6 +95,9 @@ func (m *member) setAside(why string, outvoted bool, last uint64) {
 					m.node.fail(errDamagedEntry)
 				}
 				aside.Entries = append(aside.Entries, entry)
+				if e.Index <= m.claimedCommit() {
+					aside.Committed++
+				}
 			}
 		}
 		m.node.run(Lane(m.number), func(now time.Duration) error {

@@ -133,6 +133,11 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 	if !m.hasCommittedInTerm() { // see restart.go
 		return fmt.Errorf("%w: its leader has only just been elected", ErrBusy)
 	}
+	// One that has been paused has yet to find that it is deposed. If an override has fenced the
+	// writers meanwhile, what it logged now would be set aside, and merged as if it had come before.
+	if r := m.leadership; now-max(r.began, r.leaseEnd-leaseTime) >= absence {
+		return fmt.Errorf("%w: no other member has confirmed its leader lately", ErrBusy)
+	}
 	return m.propose(now, entry, done)
 }
 

@@ -169,7 +169,7 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 		return nil
 	}
 	return checkpoint.Write(p.folder, fmt.Sprint(asidePrefix, p.serial), asidePrefix, func(w io.Writer) error {
-		return p.watchers[aside.Group].SetAside(now, aside.Entries, func(_ partition.ID, save func(io.Writer) error) error {
+		_, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.ID, save func(io.Writer) error) error {
 			var image bytes.Buffer
 			if err := save(&image); err != nil {
 				return err
@@ -177,6 +177,7 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 			_, err := w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(image.Len())), image.Bytes()...))
 			return err
 		})
+		return err
 	})
 }
 

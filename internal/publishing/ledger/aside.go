@@ -6,25 +6,31 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // SetAside applies the rest of a log that the group has gone on without, and passes the image of each
 // partition to save. It must be called on the lane, and the ledger must be dropped afterwards.
-func (l *Ledger) SetAside(now time.Duration, entries [][]byte, save func(p partition.ID, image func(io.Writer) error) error) error {
-	for _, entry := range entries {
+func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p partition.ID, image func(io.Writer) error) error) (from Provenance, _ error) {
+	for i, entry := range aside.Entries {
+		if i == aside.Committed {
+			from.UnsureFrom = l.version + 1
+		}
 		// These take no version, and others would learn of them though they may never have been committed.
 		if kind := entry[0]; kind != kindCatalog && kind != kindGrids {
 			_, _ = l.Apply(now, entry) // an entry that is refused changes no row
 		}
 	}
 	if l.versionDamaged() {
-		return group.ErrMemory
+		return from, group.ErrMemory
 	}
 	for i, held := range l.copies {
 		err := save(l.partition(i), func(w io.Writer) error {
@@ -32,10 +38,21 @@ func (l *Ledger) SetAside(now time.Duration, entries [][]byte, save func(p parti
 			return err
 		})
 		if err != nil {
-			return err
+			return from, err
 		}
 	}
-	return nil
+	return from, nil
+}
+
+// SetAsideIn is SetAside into an empty folder, in the format of a relay's.
+func (l *Ledger) SetAsideIn(now time.Duration, aside group.Aside, folder disk.FS, owner disk.Identity, id clusterid.ID) error {
+	from, err := l.SetAside(now, aside, func(p partition.ID, image func(io.Writer) error) error {
+		return checkpoint.WritePartition(folder, owner, id, p, image)
+	})
+	if err != nil {
+		return err
+	}
+	return from.Write(folder)
 }
 
 // offerBytes is about how much of a partition is offered to the group at a time.

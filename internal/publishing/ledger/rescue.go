@@ -47,6 +47,8 @@ type Judgement struct {
 	// MayBeFenced says that a writer has been replaced since the fork, with no override. A Lost row that is
 	// not known to have been published may be that writer's, and must not come back unasked.
 	MayBeFenced bool
+	// FencedBeforeOverride says that a writer was replaced between the fork and an override, which does not undo that.
+	FencedBeforeOverride bool
 }
 
 // errOvertaken has the caller judge again.
@@ -68,6 +70,8 @@ type changes struct {
 	Rescues []versionSpan `json:",omitempty"`
 	// Imported is the version at which the last import began, and Fenced the last at which a writer was replaced.
 	Imported, Fenced row.Version `json:",omitempty"`
+	// FencedBeforeOverride is what Fenced was at the last override.
+	FencedBeforeOverride row.Version `json:",omitempty"`
 }
 
 // ImportMark is a writer that never publishes. An import of anything but a salvage opens it in every group before it compares.
@@ -117,7 +121,7 @@ func (c changes) afterDelete(version row.Version) changes {
 }
 
 func (c changes) afterOverride() changes {
-	c.WrittenBeforeOverride, c.DeletedBeforeOverride = c.Written, c.Deleted
+	c.WrittenBeforeOverride, c.DeletedBeforeOverride, c.FencedBeforeOverride = c.Written, c.Deleted, c.Fenced
 	return c
 }
 
@@ -174,6 +178,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 				judgements[n].Verdict = Doubtful
 			}
 			judgements[n].MayBeFenced = c.Fenced > forks[i] && rows.Restamped <= forks[i]
+			judgements[n].FencedBeforeOverride = c.FencedBeforeOverride > forks[i]
 		}
 		held.RUnlock()
 		// A new cluster's versions are all later, though its rows may be from an older export.

@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -59,6 +60,15 @@ type held struct {
 	// mixed says that the copy was stopped while it followed an override. It has taken on the new history,
 	// and may still hold rows of the lost one. So its position is left empty, and the origin assumes nothing of its rows.
 	mixed bool
+	from  ledger.Provenance
+}
+
+// published returns the highest version that the copy knows to have been published.
+func (h held) published() row.Version {
+	if h.from.UnsureFrom == 0 {
+		return h.position.Highest
+	}
+	return min(h.position.Highest, h.from.UnsureFrom-1)
 }
 
 func describe(folder disk.FS, rows *rowset.Set) held {
@@ -155,6 +165,9 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 		}
 	}
 	found := describe(folder, node.Copy(p).Partition.Rows)
+	if found.from, err = ledger.ReadProvenance(folder); err != nil {
+		return err
+	}
 	for _, earlier := range f.copies[p] {
 		if !found.comparable(earlier) {
 			return fmt.Errorf("its partition %d may have publishes of another history than that of %s, so their versions cannot be compared: "+
@@ -182,11 +195,16 @@ func (f *Folders) Salvage() *snapshot.Salvage {
 	salvage.HasDeletes, salvage.TakeDeletes = true, f.takeDeletes
 	for p, copies := range f.copies {
 		salvaged := &salvage.Partitions[p]
+		var published row.Version
 		for _, c := range copies {
+			published = max(published, c.published())
 			if c.position.Highest > salvaged.Position.Highest {
 				salvaged.Position = c.position
 			}
 			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
+		}
+		if published < salvaged.Position.Highest {
+			salvaged.UnsureFrom = published + 1
 		}
 	}
 	return salvage

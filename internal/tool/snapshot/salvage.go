@@ -32,6 +32,8 @@ type SalvagedPartition struct {
 	// Position is that of the copy which had got furthest. The others followed the same history.
 	Position history.Position `json:"position"`
 	Copies   []SalvagedCopy   `json:"copies"`
+	// UnsureFrom is the first version that an origin node had logged, and that no copy knew to be published. It is zero if there is none.
+	UnsureFrom row.Version `json:"unsure_from,omitempty"`
 }
 
 // SalvagedCopy is one folder's copy of a partition.
@@ -84,6 +86,7 @@ func (m Import) checkSalvage(files *contents) error {
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
 	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun}
+	request.UnsureFrom = uint64(salvage.Partitions[s.partition].UnsureFrom)
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		position := salvage.Partitions[s.partition].Position
 		request.Highest = uint64(position.Highest)
