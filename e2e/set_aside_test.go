@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -245,9 +246,6 @@ func TestADeleteThatOnlyARegionHasOutlivesARestore(t *testing.T) {
 
 // Group 0 has lost all three members. The other two nodes have rows of other groups that no region has been sent.
 func TestTheOtherGroupsRowsOutliveTheLossOfOneGroup(t *testing.T) {
-	if knownbug.StillFails(t, "only the aside-. and outvoted-. folders inside can be salvaged") {
-		return
-	}
 	plan := smallest()
 	plan.Origins = 5
 	c := start(t, plan)
@@ -259,4 +257,47 @@ func TestTheOtherGroupsRowsOutliveTheLossOfOneGroup(t *testing.T) {
 	if err != nil || c.salvageLossRows(snapshot, "users") == 0 {
 		t.Errorf("no row was salvaged: %v: %s", err, output)
 	}
+}
+
+// This is docs/recovery.md's "The origin is empty", with every row counted. The region has the lost group's rows, and old ones of the others.
+func TestANewClusterGetsEveryRowThatOutlivedOneGroup(t *testing.T) {
+	plan := smallest()
+	plan.Origins = 5
+	c := start(t, plan)
+	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.stopAll(relays...)
+	cluster, err := config.Load(c.ConfigPath)
+	c.must(err)
+	users, err := cluster.Table("users")
+	c.must(err)
+	outsideGroup0 := func(ids []uint64) []uint64 {
+		return slices.DeleteFunc(ids, func(id uint64) bool { return cluster.Shape().GroupOf(users.ID().Key(id)) == 0 })
+	}
+	c.publishUsers(trainer, 2, outsideGroup0(hundredUsers(50)), outsideGroup0(hundredUsers(0)[:20]))
+	// Of some groups only one member will be left, which need not be one of the two that acknowledged.
+	for _, node := range c.Origins[3:] {
+		c.stopAll(node)
+		c.startAll(node)
+		c.awaitReadyz(node)
+	}
+	for _, node := range c.Origins {
+		node.Kill()
+	}
+
+	rescued := t.TempDir()
+	if output, err := c.salvage(rescued, c.Origins[3].Data, relays[0].Data, c.Origins[4].Data, relays[1].Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for _, node := range c.Origins {
+		c.must(os.RemoveAll(node.Data))
+	}
+	c.startAll(c.Origins...)
+	c.await(func() error {
+		_, err := c.command("init", "--abandon-regions")
+		return err
+	})
+	c.mustCommand("import", rescued)
+	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(hundredUsers(0), outsideGroup0(hundredUsers(100)[:50]))))
 }

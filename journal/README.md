@@ -254,7 +254,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
-- [The loss of one whole group strands the other groups' newest rows](bug-one-group-lost.md) (open)
+- [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)

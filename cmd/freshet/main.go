@@ -31,7 +31,7 @@ type commandLine struct {
 	Explain  explainCommand  `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
 	Import   importCommand   `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or roll back to a snapshot."`
 	Export   exportCommand   `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
-	Salvage  salvageCommand  `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of relays or hosts, if the origin's data is gone."`
+	Salvage  salvageCommand  `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
 	Redelete redeleteCommand `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
 	Drop     dropCommand     `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`

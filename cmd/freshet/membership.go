@@ -63,7 +63,8 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
-		return errors.New("nothing was overridden: no group is behind a region, and each has a leader or has no member left: see `freshet status`")
+		return errors.New("nothing was overridden: no group is behind a region, and each has a leader or has no member left: see `freshet status`. " +
+			"A group that has lost all its members needs a backup, or a new cluster that is loaded by `freshet salvage`: keep every folder")
 	}
 	return err
 }

@@ -268,6 +268,19 @@ func (r *segmentReader) readChecked(offset int64, length, want uint32) ([]byte, 
 
 // frame checks all of the frame at offset, and returns its records and its end.
 func (r *segmentReader) frame(offset int64) ([]record, int64, error) {
+	records, end, err := r.directory(offset)
+	for _, record := range records {
+		for _, e := range record.entries {
+			if _, err := r.readChecked(e.offset, e.Length, e.checksum); err != nil {
+				return nil, 0, err
+			}
+		}
+	}
+	return records, end, err
+}
+
+// directory is frame, but does not check the entries' data.
+func (r *segmentReader) directory(offset int64) ([]record, int64, error) {
 	front, err := r.read(offset, headerBytes)
 	if err != nil {
 		return nil, 0, err
@@ -285,22 +298,24 @@ func (r *segmentReader) frame(offset int64) ([]record, int64, error) {
 	if err != nil || end != offset+h.frameBytes() {
 		return nil, 0, errDirectory
 	}
-	for _, record := range records {
-		for _, e := range record.entries {
-			if _, err := r.readChecked(e.offset, e.Length, e.checksum); err != nil {
-				return nil, 0, err
-			}
-		}
-	}
 	return records, end, nil
 }
 
 // checkTorn returns errBadFrame if any frame begins after the bad one at offset.
 func (r *segmentReader) checkTorn(offset int64) error {
+	next, err := r.nextFrame(offset)
+	if err == nil && next < r.size {
+		return errBadFrame
+	}
+	return err
+}
+
+// nextFrame returns where the first frame after offset begins, or the segment's size if none does.
+func (r *segmentReader) nextFrame(offset int64) (int64, error) {
 	for start := offset + 1; start < r.size; start += bufferBytes {
 		window, err := r.read(start, min(bufferBytes+headerBytes, r.size-start))
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for at := 0; ; at++ {
 			skip := bytes.Index(window[at:], []byte(magic))
@@ -309,11 +324,11 @@ func (r *segmentReader) checkTorn(offset int64) error {
 			}
 			at += skip
 			if _, ok := parseHeader(window[at:], r.segment, start+int64(at)); ok {
-				return errBadFrame
+				return start + int64(at), nil
 			}
 		}
 	}
-	return nil
+	return r.size, nil
 }
 
 // settle cuts the segment at end, and makes its last frame durable. That frame

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
@@ -11,13 +12,22 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
+func (f *Folders) owner() disk.Identity {
+	return disk.Identity{Cluster: f.cluster.Cluster, Partitions: f.cluster.Partitions, Groups: f.cluster.Groups}
+}
+
+func (f *Folders) newNode() *exporter.Node {
+	return exporter.New(exporter.Options{Options: replica.Options{
+		Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute, Log: slog.New(slog.DiscardHandler),
+	}})
+}
+
 // load returns a node that holds a folder's copy of one partition. The caller closes it.
 // The error is fs.ErrNotExist if the folder has no such copy.
 func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
-	owner := disk.Identity{Cluster: f.cluster.Cluster, Partitions: f.cluster.Partitions, Groups: f.cluster.Groups}
-	node := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: f.cluster.Partitions, Target: time.Minute}})
+	node := f.newNode()
 	held := node.Hold(0, p)
-	if err := checkpoint.ReadPartition(folder, owner, f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
+	if err := checkpoint.ReadPartition(folder, f.owner(), f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
 		return nil, err
 	}

@@ -1,5 +1,5 @@
-// Package salvage reads a model out of the data folders of relays and hosts, for when
-// the origin's data is gone and they hold the last copies. It changes nothing in them.
+// Package salvage reads a model out of the data folders of stopped nodes, for when
+// the origin has lost data and they hold the last copies. It changes nothing in them.
 package salvage
 
 import (
@@ -9,8 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -23,7 +23,6 @@ import (
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
-	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
@@ -41,6 +40,8 @@ type Folders struct {
 	id      clusterid.ID
 	log     *slog.Logger
 	locks   []io.Closer
+	// scratch is a temporary folder, once one has been needed; see origin.go.
+	scratch string
 	// copies has, for each partition, the folders that hold it.
 	copies [][]held
 
@@ -96,10 +97,23 @@ type listing struct {
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
 	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*exporter.Node{}}
 	f.deletes = map[listing]snapshot.Deletes{}
+	var origins []disk.FS
 	for _, folder := range folders {
-		if err := f.add(folder); err != nil {
+		ofOrigin, err := isOrigins(folder)
+		if err == nil {
+			err = f.admit(folder)
+		}
+		if ofOrigin {
+			origins = append(origins, folder)
+		} else if err == nil {
+			err = f.add(folder)
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
 		}
+	}
+	if err := f.addOrigins(origins); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
@@ -114,7 +128,8 @@ func (f *Folders) Missing() (missing []int) {
 	return missing
 }
 
-func (f *Folders) add(folder disk.FS) error {
+// admit locks a folder, and checks its cluster.
+func (f *Folders) admit(folder disk.FS) error {
 	lock, err := folder.Lock()
 	if errors.Is(err, disk.ErrLocked) {
 		return errors.New("its node is running: stop it with SIGTERM, which has it save all its rows")
@@ -123,24 +138,21 @@ func (f *Folders) add(folder disk.FS) error {
 	}
 	f.locks = append(f.locks, lock)
 
-	names, err := folder.List()
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, wal.SegmentPrefix) }) {
-		return errors.New("it is an origin node's, of which only the aside-* and outvoted-* folders inside can be salvaged: keep it")
-	}
 	id, err := disk.ReadClusterID(folder)
 	switch {
 	case err != nil:
 		return err
 	case id == clusterid.None:
-		return errors.New("it belongs to no cluster: give the --data folder of a relay or host")
+		return errors.New("it belongs to no cluster: give the --data folder of a node that has had rows")
 	case f.id == clusterid.None || f.id.MayBecome(id):
 		f.id = id
 	case !f.id.Matches(id):
 		return fmt.Errorf("it belongs to %s, and an earlier folder to %s: give one cluster's folders", id.Describe(), f.id.Describe())
 	}
+	return nil
+}
+
+func (f *Folders) add(folder disk.FS) error {
 	for _, p := range partition.All(f.cluster.Partitions) {
 		switch err := f.consider(folder, p); {
 		case errors.Is(err, disk.ErrDamaged):
@@ -186,7 +198,7 @@ func (f *Folders) Close() (err error) {
 	for _, lock := range f.locks {
 		err = errors.Join(err, lock.Close())
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(f.scratch))
 }
 
 // Salvage says where each partition's rows are from.
