@@ -265,3 +265,40 @@ func TestAnOlderSalvageUndoesNothingThatAReturningDiskKnew(t *testing.T) {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }
+
+// The last copy of some rows is the log of a member whose checkpoints are damaged. It does not say
+// which of a trainer's publishes were refused, so the operator has to choose.
+func TestTheRowsInADamagedMembersLogCanBeSalvagedAfterAnOverride(t *testing.T) {
+	plan := smallest()
+	plan.Cuttable = true
+	c := start(t, plan)
+	trainer, damaged := newTrainer(c.publisher("trainer")), c.Origins[2]
+	c.leaveBehind(trainer, func() {
+		c.SetCut("europe", c.Origins, true)
+		c.publishUsers(trainer, 2, hundredUsers(50), hundredUsers(0)[:10])
+	})
+	c.must(os.RemoveAll(c.Origins[1].Data))
+	for group := range 3 {
+		c.must(os.WriteFile(filepath.Join(damaged.Data, fmt.Sprint("group-", group)), []byte("damaged"), 0o600))
+	}
+	c.startAll(c.Origins[1:]...)
+	c.overrideOnceRegionsAreSafe()
+	for group := range 3 {
+		c.awaitStatus(fmt.Sprintf(`guessed-group-%d-\S+: \d+ rows may be newer there or at the origin`, group))
+	}
+	if rows := len(c.model()); rows != 100 {
+		t.Errorf("the origin has %d rows before the operator has chosen", rows)
+	}
+	kept, err := filepath.Glob(filepath.Join(damaged.Data, "guessed-*"))
+	c.must(err)
+	rescued := t.TempDir()
+	if output, err := c.salvageLossCommand(rescued, kept, "--partial").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if output, err := c.command("import", rescued); err == nil || len(c.model()) != 100 {
+		t.Errorf("the import did not ask: %s", output)
+	}
+	c.mustCommand("import", rescued, "--doubtful", "take")
+	c.mustCommand("redelete", rescued, "--doubtful", "take")
+	c.must(c.originHas(c.origin(), trainer, "users", append(hundredUsers(0), hundredUsers(50)...)))
+}

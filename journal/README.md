@@ -241,7 +241,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` can take weights of another layout while a table changes size](bug-layout-during-a-resize.md) (open)
-- [An override loses the rows that only a damaged member's log has](bug-log-of-a-damaged-member.md) (open)
+- [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)

@@ -14,4 +14,4 @@ If the group has lost nothing, the merge finds nothing to do and removes the fol
 
 **Cost.** A node with a damaged log reads each checkpoint and writes a copy before it rejoins. Without room for that it exits.
 
-**Left.** What only the log has [is not brought back](bug-log-of-a-damaged-member.md).
+**Left.** What only the log has [is set aside as a guess](bug-log-of-a-damaged-member.md).

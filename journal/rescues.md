@@ -19,7 +19,7 @@ The design is to notice every fork, stop, let the operator say which history sta
 
 - **A member that an override has left out** applies its log, less what [an election has made void](bug-fenced-tail-comes-back.md), and saves its rows in a folder `aside-*` beside it, in the format of a relay's. Only then does it rejoin.
   Status names that folder, and `salvage` reads it. The node merges it into the group as an import would (see 6), with its deletes, and removes it
-  only once every change in it is in the group or was written over since. The same goes for a checkpoint whose log is damaged, but [not for a log whose checkpoint is](bug-log-of-a-damaged-member.md). A member that is outvoted keeps its rows too, and merges none.
+  only once every change in it is in the group or was written over since. The same goes for a checkpoint whose log is damaged. A log that no checkpoint leads up to is [set aside as a guess](bug-log-of-a-damaged-member.md), which goes once the group proves to have that log, and of which only what is sure is merged. A member that is outvoted keeps its rows too, and merges none.
   So that "written since" shows, a row's first write after an override always takes a version, even with the bytes that it has.
 - **A relay or host** writes a partition to a folder `set-aside-N` before it follows an override that has lost some of its rows. That holds for a region that was cut off too.
   A connected relay that is ahead makes the override refuse until it has done so. No flag skips that: to drop the rows, delete the folder.

@@ -50,4 +50,5 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
 | `TestADeleteThatOnlyARegionHasOutlivesARestore`, and the audit's imports of a salvage | They run `freshet redelete` after the import. The test also requires that the import alone deleted nothing, and `restore-import` now checks deletes too. The checker `revived` is unchanged. **Not yet checked.** | That is [the documented procedure](bug-lost-delete-is-not-made-again.md) now. |
 | The audit's checker `absent` | It already let a lost delete come back over a value that was written before it. A value that an override has stamped again now counts as written at the first acknowledged write of those bytes, and not at the last write that was sent. **Not yet checked.** | `restore-aside --seed 695245`: the backup's value was taken for a later publish of the same bytes that never landed, so making the delete again looked wrong. `revived` requires that delete. |
+| The merge in package `group`'s simulation of rescues | Like an origin node, it now heeds where a folder's rows came from, and removes the guess from a log that the group has. Its checks of rows are unchanged. **Not yet checked.** | [A log without its checkpoint](bug-log-of-a-damaged-member.md) is now set aside. |
 | The other mutants | They patch the new text. | Each plants the same bug. |

@@ -382,6 +382,8 @@ type RescueRequest struct {
 	// Unless it is zero, rows of this version or later come from entries that may not have been committed.
 	// They are in doubt if a writer has been fenced since, other than by an override.
 	UnsureFrom uint64 `protobuf:"fixed64,12,opt,name=unsure_from,json=unsureFrom,proto3" json:"unsure_from,omitempty"`
+	// The rows were read from a log without its checkpoint. Those from unsure_from on are always in doubt.
+	Guessed bool `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
 	// highest version that they had of it. Both are empty for another cluster's rows.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
@@ -478,6 +480,13 @@ func (x *RescueRequest) GetUnsureFrom() uint64 {
 		return x.UnsureFrom
 	}
 	return 0
+}
+
+func (x *RescueRequest) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
 }
 
 func (x *RescueRequest) GetTerms() []*RescueRequest_Term {
@@ -943,7 +952,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\x93\x03\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xad\x03\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -954,7 +963,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	" \x03(\x06R\adeletes\x12\x19\n" +
 	"\bfrom_log\x18\v \x01(\bR\afromLog\x12\x1f\n" +
 	"\vunsure_from\x18\f \x01(\x06R\n" +
-	"unsureFrom\x124\n" +
+	"unsureFrom\x12\x18\n" +
+	"\aguessed\x18\r \x01(\bR\aguessed\x124\n" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +

@@ -18,6 +18,8 @@ import (
 const (
 	leftOutPrefix  = "aside-group-"
 	outvotedPrefix = "outvoted-group-"
+	// guessedPrefix is for the rows of a group.Orphan.
+	guessedPrefix = "guessed-group-"
 )
 
 func prefixOf(kind string, group int) string { return fmt.Sprintf("%s%d-", kind, group) }
@@ -64,7 +66,7 @@ func (a *asides) remove(name string) error {
 func (a *asides) removeUnfinished() error {
 	names, err := a.folder.List()
 	for _, name := range names {
-		if strings.HasSuffix(name, disk.Unfinished) && (strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix)) {
+		if strings.HasSuffix(name, disk.Unfinished) && (strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix) || strings.HasPrefix(name, guessedPrefix)) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(a.path, name)))
 		}
 	}
@@ -75,7 +77,9 @@ func (a *asides) removeUnfinished() error {
 func (o *origin) setAside(now time.Duration, aside group.Aside) error {
 	prefix := prefixOf(leftOutPrefix, aside.Group)
 	var replaced []string
-	if aside.Outvoted {
+	if aside.Orphan != nil {
+		prefix = prefixOf(guessedPrefix, aside.Group)
+	} else if aside.Outvoted {
 		// A machine that keeps going wrong must not fill its disk.
 		prefix = prefixOf(outvotedPrefix, aside.Group)
 		replaced = o.asides.list(prefix)
@@ -113,10 +117,13 @@ func (o *origin) writeAside(now time.Duration, aside group.Aside, path string) e
 
 // describe says, for status, where a group's folders are and what to do about each.
 func (a *asides) describe(group int) (folders []string) {
-	for _, name := range a.list(prefixOf(leftOutPrefix, group)) {
+	for _, name := range append(a.list(prefixOf(leftOutPrefix, group)), a.list(prefixOf(guessedPrefix, group))...) {
 		state := "it is merging them into the group"
 		if failure := a.failure(name); errors.Is(failure, errUnmerged) {
 			state = fmt.Sprintf("%v. To choose, give that folder to `freshet salvage`, and the result to `freshet import` and `freshet redelete`. Then delete it", failure)
+			if strings.HasPrefix(name, guessedPrefix) {
+				state += ". Its rows are from a log without its checkpoint, and may include publishes that were refused"
+			}
 		} else if failure != nil {
 			state = fmt.Sprintf("it will try again to merge them: %v", failure)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -14,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -34,9 +36,10 @@ var errUnmerged = errors.New("the rest has been merged")
 func (o *origin) mergeAsides(ctx context.Context) {
 	retryAt := map[string]time.Duration{}
 	for now := range clock.Ticks(ctx, mergeEvery) {
-		for _, name := range o.asides.list(leftOutPrefix) {
+		for _, name := range append(o.asides.list(leftOutPrefix), o.asides.list(guessedPrefix)...) {
 			var number int
-			_, err := fmt.Sscanf(name, leftOutPrefix+"%d-", &number)
+			_, rest, _ := strings.Cut(name, "-group-")
+			_, err := fmt.Sscanf(rest, "%d-", &number)
 			if err != nil || number < 0 || number >= o.shape.Groups || now < retryAt[name] || errors.Is(o.asides.failure(name), errUnmerged) {
 				continue
 			}
@@ -64,6 +67,16 @@ func (o *origin) mergeAside(ctx context.Context, name string, number int) error 
 	if err != nil {
 		return err
 	}
+	if from.Guessed() {
+		if _, err := o.awaitSeat(ctx, number); err != nil {
+			return err
+		}
+		var covered bool
+		o.groups.do(func(node *group.Node, _ time.Duration) { covered = node.Covers(number, from.Orphan) })
+		if covered {
+			return o.removeAside(folder, name)
+		}
+	}
 	var doubtful uint64
 	whole := true
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
@@ -79,6 +92,10 @@ func (o *origin) mergeAside(ctx context.Context, name string, number int) error 
 	case !whole:
 		return fmt.Errorf("it may lack rows or tables that were deleted and that the origin still has, and %w", errUnmerged)
 	}
+	return o.removeAside(folder, name)
+}
+
+func (o *origin) removeAside(folder disk.FS, name string) error {
 	lock, err := folder.Lock() // a salvage may be reading it
 	if err != nil {
 		return err
@@ -121,7 +138,7 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 		}
 		counts, err := leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, &freshetv1.RescueRequest{
 			Table: table, Group: uint32(number), Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Versions: versions,
-			Terms: terms, Highest: uint64(position.Highest), FromLog: true, UnsureFrom: uint64(from.UnsureFrom),
+			Terms: terms, Highest: uint64(position.Highest), FromLog: true, UnsureFrom: uint64(from.UnsureFrom), Guessed: from.Guessed(),
 		})
 		doubtful += counts.GetDoubtful()
 		return err
@@ -134,19 +151,26 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 func (o *origin) awaitFork(ctx context.Context, p partition.ID, rows *rowset.Set) (row.Version, error) {
 	number := p.Group(o.shape.Groups)
 	for {
-		s := o.groups.status()[number]
-		if !s.Seated && s.Waiting == "" {
-			return 0, nil
+		if seated, err := o.awaitSeat(ctx, number); !seated {
+			return 0, err
 		}
-		if s.Voting && s.Waiting == "" {
-			if fork, ok := o.ledgers[number].View().Fork(p, rows); ok {
-				return fork, nil
-			}
+		if fork, ok := o.ledgers[number].View().Fork(p, rows); ok {
+			return fork, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, mergeEvery) {
 			return 0, ctx.Err()
-		case <-time.After(mergeEvery):
+		}
+	}
+}
+
+// awaitSeat waits until this node has rejoined a group, or has learned that it has no seat there.
+func (o *origin) awaitSeat(ctx context.Context, number int) (seated bool, _ error) {
+	for {
+		if s := o.groups.status()[number]; s.Waiting == "" && (s.Voting || !s.Seated && s.Voters > 0) {
+			return s.Voting, nil
+		}
+		if !clock.Sleep(ctx, mergeEvery) {
+			return false, ctx.Err()
 		}
 	}
 }

@@ -90,9 +90,8 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 	if !ok {
 		return nil, lost, group.ErrNotLeader
 	}
-	provenance := ledger.Provenance{UnsureFrom: row.Version(request.UnsureFrom)}
 	for i, judged := range judgements {
-		judged.Verdict = provenance.Weigh(judged, rows[i].Version)
+		judged.Verdict = judged.Weigh(rows[i].Version, row.Version(request.UnsureFrom), request.Guessed)
 		if request.FromLog && judged.MayBeFenced {
 			judged.Verdict = ledger.Doubtful
 		}

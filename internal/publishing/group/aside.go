@@ -21,6 +21,8 @@ type Aside struct {
 	// Entries follow those that the machine has applied. The first Committed of them are known to be committed.
 	Entries   [][]byte
 	Committed int
+	// Orphan, unless it is nil, takes the place of both the machine's state and Entries.
+	Orphan *Orphan
 	// Outvoted says that the rows are thought to be wrong. Otherwise they are good, and the group may lack some.
 	Outvoted bool
 }
@@ -118,16 +120,8 @@ func (m *member) setAside(why string, outvoted bool, last uint64) {
 
 // setCheckpointAside is for a checkpoint that the machine has loaded, and from which no member can be made.
 // The next member's snapshot will replace it, and an override may have gone on without its rows by then.
-func (g *group) setCheckpointAside(why string) {
-	g.log.Warn("setting this node's checkpoint of the group aside", "reason", why)
-	g.busy = "it is setting its rows aside"
-	g.node.run(Lane(g.number), func(now time.Duration) error {
-		if err := g.node.options.SetAside(now, Aside{Group: g.number}); err != nil {
-			return fmt.Errorf("set the rows of group %d aside: %w", g.number, err)
-		}
-		return nil
-	}, func(time.Duration) {
-		g.busy = ""
-		g.vacate(why)
-	})
+// It runs on the machine's lane.
+func (g *group) setCheckpointAside(now time.Duration) error {
+	g.log.Warn("setting this node's checkpoint of the group aside")
+	return g.node.options.SetAside(now, Aside{Group: g.number})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // overrideBesideDamage loses one disk while a member is down, and damages the files of the third that have
@@ -17,7 +16,7 @@ func overrideBesideDamage(t *testing.T, damaged, intact string) {
 	w := newWorld(*from, 3, 1)
 	w.checkpointBytes = 4 << 10
 	r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
-	w.rescues = r
+	w.rescues, r.takesGuesses = r, damaged == intact
 	if err := w.play(func() {
 		for _, m := range w.machines {
 			m.start()
@@ -63,8 +62,48 @@ func TestAnOverrideKeepsTheCheckpointOfAMemberWhoseLogIsDamaged(t *testing.T) {
 }
 
 func TestAnOverrideKeepsTheLogOfAMemberWhoseCheckpointIsDamaged(t *testing.T) {
-	if knownbug.StillFails(t, "was acknowledged and on a disk, and is gone") {
-		return
-	}
 	overrideBesideDamage(t, "group-0", wal.SegmentPrefix)
+}
+
+// Every file of the log is damaged near its start. What follows is in doubt, and the operator takes it.
+func TestAnOverrideKeepsWhatIsLeftOfADamagedLog(t *testing.T) {
+	overrideBesideDamage(t, wal.SegmentPrefix, wal.SegmentPrefix)
+}
+
+// One damaged disk loses nothing, and so must leave nothing for the operator to choose.
+func TestTheRowsOfAnOrphanedLogGoOnceTheGroupHasThatLog(t *testing.T) {
+	for _, damaged := range []string{"group-0", wal.SegmentPrefix} {
+		w := newWorld(*from, 3, 1)
+		w.checkpointBytes = 4 << 10
+		r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+		w.rescues = r
+		if err := w.play(func() {
+			for _, m := range w.machines {
+				m.start()
+			}
+			r.publish()
+			w.run(20 * time.Second)
+			m := w.leader(0)
+			folder := m.folder.Clone()
+			names, _ := folder.List()
+			for _, name := range names {
+				if strings.HasPrefix(name, damaged) {
+					folder.FlipBit(name, 100)
+				}
+			}
+			m.swapDisk(folder.Clone())
+			r.awaitWhole()
+			guesses := 0
+			for _, from := range r.provenances {
+				if from.Guessed() && m.process.node.Covers(0, from.Orphan) {
+					guesses++
+				}
+			}
+			if guesses != 1 {
+				w.violate("the group covers %d orphans", guesses)
+			}
+		}); err != nil {
+			t.Errorf("%s: %v", damaged, err)
+		}
+	}
 }

@@ -81,8 +81,8 @@ func (g *group) tick(now time.Duration) {
 	}
 }
 
-// recover loads the checkpoint, and then joins it to the log.
-func (g *group) recover(stored *wal.Group) {
+// recover loads the checkpoint, and then joins it to the log. damagedLog says that the folder has one that was set aside.
+func (g *group) recover(stored *wal.Group, damagedLog bool) {
 	var c bootstrap
 	if stored != nil {
 		if err := json.Unmarshal(stored.Bootstrap, &c); err != nil {
@@ -105,12 +105,19 @@ func (g *group) recover(stored *wal.Group) {
 		g.lost = g.lost || !errors.Is(failure, fs.ErrNotExist)
 		switch {
 		case stored == nil && failure == nil:
-			g.setCheckpointAside("its log is damaged or missing")
+			g.giveUp("its log is damaged or missing", func(now time.Duration) (_ bool, err error) {
+				if err = g.setCheckpointAside(now); err == nil {
+					_, err = g.setDamagedLogAside(now, saved, true)
+				}
+				return true, err
+			})
+		case stored == nil && damagedLog:
+			g.giveUp("its log is damaged", func(now time.Duration) (bool, error) { return g.setDamagedLogAside(now, saved, false) })
 		case stored == nil && errors.Is(failure, disk.ErrDamaged):
 			g.onMachine(func(time.Duration) { g.machine.Drop() }, nil) // it may have loaded a part
 		case c.ID == 0:
 		case errors.Is(failure, disk.ErrDamaged):
-			g.vacate(failure.Error())
+			g.giveUpWithLog(failure.Error(), g.orphanOf(stored, saved, g.node.log.Read, true), false)
 		default:
 			g.resume(c, stored, saved)
 		}
@@ -136,11 +143,11 @@ func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
 		}
 	}
 	if s.base.Index > saved.At.Index || stored.State.Commit > max(s.last().Index, saved.At.Index) {
+		why := "its checkpoint is missing"
 		if loaded {
-			g.setCheckpointAside("its checkpoint is older than its log needs")
-		} else {
-			g.vacate("its checkpoint is missing")
+			why = "its checkpoint is older than its log needs"
 		}
+		g.giveUpWithLog(why, g.orphanOf(stored, saved, g.node.log.Read, true), loaded)
 		return
 	}
 	g.node.rounds.grow(s.entries)

@@ -64,7 +64,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
-		g.recover(contents.Groups[number])
+		g.recover(contents.Groups[number], contents.SetAside)
 	}
 	return n, nil
 }

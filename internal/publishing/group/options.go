@@ -14,8 +14,9 @@
 //   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
 //   - aside.go: a member that was left out keeps its rows.
-//   - stopped.go: and those of a node that cannot run again can be read.
 //   - restart.go: so does one whose last entries a restore may have lost.
+//   - orphan.go: and one whose log no checkpoint leads up to.
+//   - stopped.go: the members of a node that cannot run again can be read.
 //   - checked.go: a group that has stood still may have been restored, until something outside it says otherwise.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.

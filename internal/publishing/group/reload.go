@@ -44,7 +44,13 @@ func (m *member) reload(now time.Duration) {
 func (m *member) replayFrom(saved imageHeader, failure error) {
 	if failure != nil || saved.Member != m.id {
 		if m.storage.base != founding {
-			m.vacate("its rows are damaged in memory, and its checkpoint is missing or damaged too")
+			m.generation++
+			m.saving, m.admitted = true, false // as in setAside
+			log := m.orphanInMemory()
+			m.giveUp("its rows are damaged in memory, and its checkpoint is missing or damaged too", func(now time.Duration) (bool, error) {
+				_, err := m.setOrphanAside(now, log)
+				return true, err
+			})
 			return
 		}
 		saved = imageHeader{At: founding, Roster: m.firstRoster}

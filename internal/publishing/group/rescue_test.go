@@ -37,6 +37,9 @@ type rescues struct {
 	pasts map[string]uint64
 	// shelves has each machine's folders that are not in use.
 	shelves map[*machine][]*disk.Memory
+	// provenances has that of each file that was set aside. takesGuesses is an operator who takes the rows of an orphan that are in doubt.
+	provenances  map[string]ledger.Provenance
+	takesGuesses bool
 }
 
 // write is a publish of one row. No two have the same value, and a row has at most two.
@@ -168,8 +171,12 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 	if p.rescues == nil || aside.Outvoted {
 		return nil
 	}
-	return checkpoint.Write(p.folder, fmt.Sprint(asidePrefix, p.serial), asidePrefix, func(w io.Writer) error {
-		_, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.ID, save func(io.Writer) error) error {
+	name := fmt.Sprint(asidePrefix, p.serial)
+	if aside.Orphan != nil {
+		name += "-guessed"
+	}
+	return checkpoint.Write(p.folder, name, asidePrefix, func(w io.Writer) error {
+		from, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.ID, save func(io.Writer) error) error {
 			var image bytes.Buffer
 			if err := save(&image); err != nil {
 				return err
@@ -177,6 +184,10 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 			_, err := w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(image.Len())), image.Bytes()...))
 			return err
 		})
+		if p.rescues.provenances == nil {
+			p.rescues.provenances = map[string]ledger.Provenance{}
+		}
+		p.rescues.provenances[name] = from
 		return err
 	})
 }
@@ -194,10 +205,13 @@ func (r *rescues) merge() (kept int) {
 				images, err = io.ReadAll(from)
 				return err
 			})
-			merged := true
+			merged, from := true, r.provenances[name]
 			for _, p := range partition.All(r.shape.Partitions) {
+				if from.Guessed() && m.process.node.Covers(0, from.Orphan) {
+					break
+				}
 				length := binary.LittleEndian.Uint32(images)
-				merged = r.mergePartition(p, images[4:][:length]) && merged
+				merged = r.mergePartition(p, images[4:][:length], from) && merged
 				images = images[4+length:]
 			}
 			if merged {
@@ -212,7 +226,7 @@ func (r *rescues) merge() (kept int) {
 	return kept
 }
 
-func (r *rescues) mergePartition(p partition.ID, image []byte) (merged bool) {
+func (r *rescues) mergePartition(p partition.ID, image []byte, from ledger.Provenance) (merged bool) {
 	rows, err := rowset.Load(bytes.NewReader(image))
 	if err != nil {
 		r.violate("what was set aside does not load: %v", err)
@@ -231,7 +245,8 @@ func (r *rescues) mergePartition(p partition.ID, image []byte) (merged bool) {
 		judgements, _ := view.Judge(table, salvaged, rows.History.At(rows.Frontier))
 		lost := batch.Batch{Table: table}
 		for i, judged := range judgements {
-			if judged.Verdict == ledger.Lost {
+			judged.Verdict = judged.Weigh(salvaged[i].Version, from.UnsureFrom, from.Guessed())
+			if judged.Verdict == ledger.Lost || judged.Verdict == ledger.Doubtful && from.Guessed() && r.takesGuesses {
 				lost.IDs, lost.Values = append(lost.IDs, offered.ID(i)), append(lost.Values, offered.Value(i)...)
 			} else if judged.Verdict == ledger.Doubtful {
 				doubtful++

@@ -19,7 +19,12 @@ import (
 
 // SetAside applies the rest of a log that the group has gone on without, and passes the image of each
 // partition to save. It must be called on the lane, and the ledger must be dropped afterwards.
-func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p partition.ID, image func(io.Writer) error) error) (from Provenance, _ error) {
+func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p partition.ID, image func(io.Writer) error) error) (from Provenance, err error) {
+	if aside.Orphan != nil {
+		if from, err = l.guess(now, aside.Orphan); err != nil {
+			return from, err
+		}
+	}
 	for i, entry := range aside.Entries {
 		if i == aside.Committed {
 			from.UnsureFrom = l.version + 1

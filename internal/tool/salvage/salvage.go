@@ -84,7 +84,7 @@ func describe(folder disk.FS, rows *rowset.Set) held {
 func (h held) comparable(other held) bool {
 	shared := min(h.position.Highest, other.position.Highest)
 	ours, theirs := h.position.TermOf(shared), other.position.TermOf(shared)
-	return !h.mixed && !other.mixed && (ours == theirs || ours == history.Term{} || theirs == history.Term{})
+	return !h.mixed && !other.mixed && !h.from.Guessed() && !other.from.Guessed() && (ours == theirs || ours == history.Term{} || theirs == history.Term{})
 }
 
 type listing struct {
@@ -180,6 +180,9 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 	if found.from, err = ledger.ReadProvenance(folder); err != nil {
 		return err
 	}
+	if found.from.Guessed() {
+		found.frontier = 0 // it has only the rows that one stretch of a log changed
+	}
 	for _, earlier := range f.copies[p] {
 		if !found.comparable(earlier) {
 			return fmt.Errorf("its partition %d may have publishes of another history than that of %s, so their versions cannot be compared: "+
@@ -209,7 +212,7 @@ func (f *Folders) Salvage() *snapshot.Salvage {
 		salvaged := &salvage.Partitions[p]
 		var published row.Version
 		for _, c := range copies {
-			published = max(published, c.published())
+			published, salvaged.Guessed = max(published, c.published()), c.from.Guessed()
 			if c.position.Highest > salvaged.Position.Highest {
 				salvaged.Position = c.position
 			}

@@ -34,6 +34,8 @@ type SalvagedPartition struct {
 	Copies   []SalvagedCopy   `json:"copies"`
 	// UnsureFrom is the first version that an origin node had logged, and that no copy knew to be published. It is zero if there is none.
 	UnsureFrom row.Version `json:"unsure_from,omitempty"`
+	// Guessed says that the rows were read from a log without its checkpoint.
+	Guessed bool `json:"guessed,omitempty"`
 }
 
 // SalvagedCopy is one folder's copy of a partition.
@@ -86,7 +88,7 @@ func (m Import) checkSalvage(files *contents) error {
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
 	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun}
-	request.UnsureFrom = uint64(salvage.Partitions[s.partition].UnsureFrom)
+	request.UnsureFrom, request.Guessed = uint64(salvage.Partitions[s.partition].UnsureFrom), salvage.Partitions[s.partition].Guessed
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		position := salvage.Partitions[s.partition].Position
 		request.Highest = uint64(position.Highest)

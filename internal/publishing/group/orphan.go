@@ -1,0 +1,168 @@
+package group
+
+// A log is an orphan if it cannot be applied to a checkpoint: because that is damaged, missing or too old, or because the
+// log itself has gaps. It may all the same be the last copy of some publishes. So the rows in it are set aside before the
+// member is given up, with a record of the log's terms. Once the group proves to have that log, they are of no more use.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+)
+
+// Orphan is a log without the state that came before it.
+type Orphan struct {
+	// Entries must be read during Options.SetAside. Whole says that none is missing between the first and the last.
+	Entries iter.Seq2[[]byte, error]
+	Whole   bool
+	// Terms is for Node.Covers.
+	Terms []byte
+}
+
+// orphanTerms is Orphan.Terms.
+type orphanTerms struct {
+	Log *excerpt
+	// Era is the last that the member is known to have been in.
+	Era uint64
+}
+
+// orphanLog is where an Orphan is read from.
+type orphanLog struct {
+	entries []wal.Entry
+	read    func(wal.Entry) ([]byte, error)
+	whole   bool
+	// known is the outline of some of the log, from its start, and commit how much of the log was committed.
+	known       outline
+	commit, era uint64
+}
+
+// orphanOf is for the log of a member that was stored. saved is as much of the checkpoint's header as could be read.
+func (g *group) orphanOf(stored *wal.Group, saved imageHeader, read func(wal.Entry) ([]byte, error), whole bool) orphanLog {
+	var first bootstrap
+	_ = json.Unmarshal(stored.Bootstrap, &first) // a damaged log may have lost it
+	log := orphanLog{entries: stored.Entries, read: read, whole: whole, known: outlineAt(first.Base), commit: stored.State.Commit, era: first.Roster.Era}
+	if saved.Member == first.ID && saved.At.Index > 0 {
+		log.known, log.commit, log.era = saved.outline(), max(log.commit, saved.At.Index), max(log.era, saved.Roster.Era)
+	}
+	return log
+}
+
+// orphan reads the log's terms. It returns nil if the log has no entry for the machine.
+func (log orphanLog) orphan(isAfterRestart func(entry []byte) bool) (*Orphan, error) {
+	forMachine := func(e wal.Entry) bool { return e.Type == raftpb.EntryNormal && e.Length > 0 }
+	if !slices.ContainsFunc(log.entries, forMachine) {
+		return nil, nil
+	}
+	terms := log.known
+	for _, e := range log.entries {
+		switch {
+		case e.Index <= terms.Last:
+		case len(terms.Runs) == 0 || e.Index > terms.Last+1 && e.Term != terms.Runs[len(terms.Runs)-1].Number:
+			terms = outlineAt(position{e.Term, e.Index}) // where this term began is lost
+		default:
+			if err := terms.addStored(e, log.read, isAfterRestart); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &Orphan{
+		Whole: log.whole, Terms: toJSON(orphanTerms{terms.excerpt(min(log.commit, terms.Last)), log.era}),
+		Entries: func(yield func([]byte, error) bool) {
+			for _, e := range log.entries {
+				if forMachine(e) && !yield(log.read(e)) {
+					return
+				}
+			}
+		},
+	}, nil
+}
+
+// setOrphanAside runs on the machine's lane. It reports whether the log had anything to set aside.
+func (g *group) setOrphanAside(now time.Duration, log orphanLog) (bool, error) {
+	orphan, err := log.orphan(g.node.options.IsAfterRestart)
+	if err == nil && orphan != nil {
+		g.log.Warn("setting aside the rows in a log that no checkpoint leads up to")
+		err = g.node.options.SetAside(now, Aside{Group: g.number, Orphan: orphan})
+	}
+	return orphan != nil, err
+}
+
+// setDamagedLogAside is setOrphanAside for what the damaged log has beyond a checkpoint, which may be none.
+func (g *group) setDamagedLogAside(now time.Duration, saved imageHeader, loaded bool) (found bool, err error) {
+	remains, err := wal.ReadDamaged(g.node.options.Folder)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, remains.Close()) }()
+	stored := remains.Groups[g.number]
+	if stored == nil {
+		return false, nil
+	}
+	if loaded {
+		stored.Entries = slices.DeleteFunc(stored.Entries, func(e wal.Entry) bool { return e.Index <= saved.At.Index })
+	}
+	return g.setOrphanAside(now, g.orphanOf(stored, saved, remains.Read, false))
+}
+
+// giveUp is for a member that cannot be made from its files. It gives that up once work has set aside what they hold. Until
+// then they stay as they are, so after a crash it starts again. If work finds nothing, there was no member to give up.
+func (g *group) giveUp(why string, work func(now time.Duration) (found bool, _ error)) {
+	g.busy = "it is setting its rows aside"
+	var found bool
+	g.node.run(Lane(g.number), func(now time.Duration) (err error) {
+		if found, err = work(now); err != nil {
+			return fmt.Errorf("set the rows of group %d aside: %w", g.number, err)
+		}
+		g.machine.Drop()
+		return nil
+	}, func(time.Duration) {
+		if g.busy, g.saving = "", false; found {
+			g.vacate(why)
+		}
+	})
+}
+
+// giveUpWithLog is giveUp for a member whose log is intact. loaded says that the machine has its checkpoint.
+func (g *group) giveUpWithLog(why string, log orphanLog, loaded bool) {
+	g.giveUp(why, func(now time.Duration) (_ bool, err error) {
+		if loaded {
+			err = g.setCheckpointAside(now)
+		}
+		if err == nil {
+			_, err = g.setOrphanAside(now, log)
+		}
+		return true, err
+	})
+}
+
+// orphanInMemory reads a stopped member's log at once, since a round that is running may trim it.
+func (m *member) orphanInMemory() orphanLog {
+	data := map[uint64][]byte{}
+	for i, e := range m.storage.entries {
+		_, data[e.Index] = cutSeal(m.storage.entry(i).Data)
+	}
+	return orphanLog{
+		entries: slices.Clone(m.storage.entries), read: func(e wal.Entry) ([]byte, error) { return data[e.Index], nil }, whole: true,
+		known: m.outline.upTo(m.outline.Last), commit: m.hard.Commit, era: m.roster.Era,
+	}
+}
+
+// Covers reports whether this node's member has committed every entry of an orphan that may have been acknowledged.
+func (n *Node) Covers(group int, terms []byte) bool {
+	var orphan orphanTerms
+	m := n.groups[group].member
+	if m == nil || !m.admitted || json.Unmarshal(terms, &orphan) != nil || orphan.Log == nil || len(orphan.Log.Runs) == 0 {
+		return false
+	}
+	// If the ids of its terms were lost with the checkpoint, their numbers must do. But an override uses those again.
+	first := orphan.Log.Runs[0]
+	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed
+	return (named || orphan.Era == m.roster.Era) && m.outline.upTo(min(m.hard.Commit, m.outline.Last)).covers(orphan.Log)
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"io"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
+	// Each publish gives one row its sequence as the value. A sequence of zero is an open.
+	type sent struct{ epoch, sequence uint64 }
+	for name, c := range map[string]struct {
+		log  []sent
+		want byte
+	}{
+		"in order":                    {[]sent{{1, 6}, {1, 7}}, 7},
+		"a late retry":                {[]sent{{1, 6}, {1, 7}, {1, 6}}, 7},
+		"one overtook, and was again": {[]sent{{1, 7}, {1, 6}, {1, 7}}, 7},
+		"a fenced writer":             {[]sent{{1, 6}, {2, 0}, {1, 7}}, 6},
+	} {
+		f := newFixture(t)
+		orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
+			for _, s := range c.log {
+				stamp := Stamp{Writer: "trainer", Epoch: s.epoch, Sequence: s.sequence}
+				entry, err := OpenEntry(noon, stamp)
+				if s.sequence != 0 {
+					entry, err = PublishEntry(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{byte(s.sequence), 0, 0, 0}}, shape, 0)
+				}
+				if !yield(entry, err) {
+					return
+				}
+			}
+		}}
+		from, err := f.SetAside(0, group.Aside{Orphan: orphan}, func(partition.ID, func(io.Writer) error) error { return nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
+			verdict := Judgement{Verdict: Lost}.Weigh(found.Version, from.UnsureFrom, from.Guessed())
+			if found.Value[0] != c.want || verdict != Doubtful {
+				t.Errorf("%s: got %d, with the verdict %v", name, found.Value[0], verdict)
+			}
+		})
+	}
+}
