@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // timedHost has its first answer take some time, and be good for some time. Later ones are prompt, and good for long.
@@ -68,14 +69,72 @@ func TestALookupAsksAgainForRowsThatExpiredWhileItWaitedForOthers(t *testing.T) 
 }
 
 func TestALookupThatWaitsUntilItsDeadlineKeepsAHealthyHostsRows(t *testing.T) {
-	if knownbug.StillFails(t, "no row came, though one host was well") {
-		return
-	}
 	reader := readerOfShards(t, &timedHost{goodFor: 2 * time.Second}, &timedHost{takes: time.Minute})
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
 	rows, err := reader.Lookup(ctx, "items", []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
 	if !slices.Contains(rows.Hosts, "host") {
 		t.Errorf("no row came, though one host was well: %v", err)
+	}
+}
+
+// scriptedHost gives each call the next of its answers, and never answers once they are used up.
+type scriptedHost struct {
+	freshetv1.UnimplementedLookupServiceServer
+	answers chan *freshetv1.LookupResponse
+	// spent is closed at the first call for which there is no answer.
+	spent chan struct{}
+	once  sync.Once
+}
+
+func script(answers ...*freshetv1.LookupResponse) *scriptedHost {
+	h := &scriptedHost{answers: make(chan *freshetv1.LookupResponse, len(answers)+1), spent: make(chan struct{})}
+	for _, answer := range answers {
+		h.answers <- answer
+	}
+	return h
+}
+
+func (h *scriptedHost) Lookup(ctx context.Context, _ *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	if len(h.answers) == 0 {
+		h.once.Do(func() { close(h.spent) })
+	}
+	select {
+	case answer := <-h.answers:
+		return answer, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func oneRow(version uint64, value byte, goodFor time.Duration) *freshetv1.LookupResponse {
+	return &freshetv1.LookupResponse{
+		Host: "host", Versions: []uint64{version}, Found: []bool{value != 0}, Values: []byte{value, value}, GoodFor: durationpb.New(goodFor),
+	}
+}
+
+// The second host answers only once the first has been asked for a renewal that it never gives.
+func TestALookupTakesRenewedRowsWholeAndWaitsForNoRenewal(t *testing.T) {
+	t.Parallel()
+	first, second := script(oneRow(1, 9, 4*time.Second), oneRow(2, 0, 8*time.Second)), script()
+	go func() {
+		select {
+		case <-first.spent:
+			second.answers <- oneRow(1, 5, time.Hour)
+		case <-t.Context().Done():
+		}
+	}()
+	ids := make([]uint64, 2)
+	for id := range uint64(20) {
+		ids[partition.Of(halvesTable.id().Key(id), 2)] = id
+	}
+	reader := &Reader{}
+	reader.SetHedge(DefaultHedge)
+	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: [][]*server{listed(t, first, 1), listed(t, second, 1)}})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	rows, err := reader.Lookup(ctx, "items", ids)
+	if err != nil || rows.Versions[0] != 2 || rows.Found[0] || !slices.Equal(rows.Values, []byte{0, 0, 5, 5}) {
+		t.Errorf("got %+v, %v", rows, err)
 	}
 }

@@ -25,3 +25,8 @@ func (e expiry) check(host string) error {
 	}
 	return &NotReadyError{Host: host, Reason: "its answer took so long that it may have passed the staleness bound"}
 }
+
+// halfGone reports whether half of the time since a request was sent is up.
+func (e expiry) halfGone(sent time.Time) bool {
+	return !e.at.IsZero() && time.Since(sent) >= e.at.Sub(sent)/2
+}

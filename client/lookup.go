@@ -38,6 +38,8 @@ type lookup struct {
 	failures   []error
 	// answered is the requests whose rows were taken.
 	answered []*request
+	// sources has, for each row, the request from whose answer it was taken, or nil.
+	sources []*request
 	// unreachable is the hosts whose connection was down.
 	unreachable []*server
 }
@@ -53,6 +55,8 @@ type request struct {
 	unplaced []int
 	// taken is the positions that were filled from its answer.
 	taken []int
+	// ageing says that its answer has used up half of its time, so that a newer one is wanted.
+	ageing bool
 
 	answer *Rows
 	err    error
@@ -61,7 +65,7 @@ type request struct {
 func newLookup(view *routes, patience *patience, table Table, ids []uint64) *lookup {
 	return &lookup{
 		routes: view, patience: patience, rows: newRows(table, ids),
-		turn: rand.Int(), unanswered: len(ids), finished: make(chan *request),
+		turn: rand.Int(), unanswered: len(ids), finished: make(chan *request), sources: make([]*request, len(ids)),
 	}
 }
 
@@ -91,9 +95,9 @@ func (l *lookup) run(ctx context.Context) error {
 	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(all), errors.Join(append(l.failures, ctx.Err())...))
 }
 
-// wait takes answers until none is needed, or none can come. At each tick of slow it asks other hosts too.
+// wait takes answers until none is needed, or none can come. At each tick of slow it asks other hosts too, and renews old answers.
 func (l *lookup) wait(ctx context.Context, slow <-chan time.Time) {
-	for l.unanswered > 0 && len(l.waiting) > 0 && ctx.Err() == nil {
+	for l.unanswered > 0 && slices.ContainsFunc(l.waiting, l.isAwaited) && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case r := <-l.finished:
@@ -102,17 +106,45 @@ func (l *lookup) wait(ctx context.Context, slow <-chan time.Time) {
 			for _, r := range l.waiting {
 				l.passOn(ctx, r)
 			}
+			l.renew(ctx)
 		}
 	}
 }
 
-// ask sends each unanswered row to the best of its hosts that was not asked before. It returns those that have none.
+// isAwaited reports whether a request is for a row that the lookup lacks. No lookup waits only to renew one.
+func (l *lookup) isAwaited(r *request) bool {
+	return slices.ContainsFunc(r.positions, func(i int) bool { return l.sources[i] == nil })
+}
+
+func (l *lookup) wants(i int) bool { return l.sources[i] == nil || l.sources[i].ageing }
+
+// renew asks again for rows before they expire, since the wait for others may leave no time afterwards.
+// They are kept until a newer answer comes.
+func (l *lookup) renew(ctx context.Context) {
+	for _, r := range l.answered {
+		if r.ageing || !r.answer.expiry.halfGone(r.sent) {
+			continue
+		}
+		r.ageing = true
+		if held := l.stillFrom(r); len(held) > 0 {
+			l.send(ctx, &request{positions: held, sent: time.Now(), asked: []*server{r.host()}})
+		}
+	}
+	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return r.ageing && len(l.stillFrom(r)) == 0 })
+}
+
+// stillFrom returns the positions that have a request's answer, and no later one.
+func (l *lookup) stillFrom(r *request) []int {
+	return slices.DeleteFunc(slices.Clone(r.taken), func(i int) bool { return l.sources[i] != r })
+}
+
+// ask sends each wanted row to the best of its hosts that was not asked before. It returns those that have none.
 func (l *lookup) ask(ctx context.Context, positions []int, before []*server) (unplaced []int) {
 	table, now := l.rows.Table.id(), time.Now()
 	chosen := map[partition.ID]*server{}
 	shares := map[*server][]int{}
 	for _, i := range positions {
-		if l.rows.Hosts[i] != "" {
+		if !l.wants(i) {
 			continue
 		}
 		p := partition.Of(table.Key(l.rows.IDs[i]), len(l.routes.holders))
@@ -238,11 +270,14 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	}
 	r.taken = make([]int, 0, len(r.positions))
 	for j, i := range r.positions {
-		if l.rows.Hosts[i] == "" {
-			l.rows.take(i, r.answer, j)
-			l.unanswered--
-			r.taken = append(r.taken, i)
+		if !l.wants(i) {
+			continue
 		}
+		if l.sources[i] == nil {
+			l.unanswered--
+		}
+		l.rows.take(i, r.answer, j)
+		l.sources[i], r.taken = r, append(r.taken, i)
 	}
 	l.answered = append(l.answered, r)
 }
@@ -282,10 +317,15 @@ func (l *lookup) forgetExpired() (expired []*request) {
 		if len(r.taken) == 0 {
 			continue
 		}
-		if err := r.answer.expiry.check(r.answer.Hosts[0]); err != nil {
+		err := r.answer.expiry.check(r.answer.Hosts[0])
+		if err == nil {
+			continue
+		}
+		if r.taken = l.stillFrom(r); len(r.taken) > 0 {
 			l.failures = append(l.failures, err)
 			for _, i := range r.taken {
 				l.rows.forget(i)
+				l.sources[i] = nil
 			}
 			l.unanswered += len(r.taken)
 			expired = append(expired, r)

@@ -62,7 +62,8 @@ func (r *Rows) take(i int, other *Rows, j int) {
 	if width := r.Table.Width(); width == 0 {
 		r.layers[i] = other.layers[j]
 	} else {
-		copy(r.Values[i*width:], other.Value(j))
+		into := r.Values[i*width:][:width]
+		clear(into[copy(into, other.Value(j)):])
 	}
 }
 

@@ -267,7 +267,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
-- [A lookup that waits until its deadline loses a healthy host's rows](bug-rows-expire-at-the-deadline.md) (open)
+- [A lookup that waits until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
 - [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)

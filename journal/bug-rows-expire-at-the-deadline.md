@@ -1,12 +1,17 @@
-# A lookup that waits until its deadline loses a healthy host's rows
+# A lookup that waited until its deadline lost a healthy host's rows
 
-**Open.** It returns an error, and nothing wrong.
-
-**How it shows.** One shard's hosts are silent, and another's is close to the bound. The `Reader` waits for the first until the caller's deadline. By then the second's answer has expired,
-and no time is left to ask again. So the lookup has no rows, where it could have had some.
+**How it showed.** One shard's hosts were silent, and another's was close to the bound. The `Reader` waited for the first until the caller's deadline. By then the second's answer had expired,
+and no time was left to ask again. So the lookup had no rows, where it could have had some. It returned an error, and nothing wrong.
 
 **Found by** the audit, in `tangle` with seed 88217.
 
-**Test.** `TestALookupThatWaitsUntilItsDeadlineKeepsAHealthyHostsRows` is marked as expected to fail.
+**The cause.** Rows were asked for again only once the wait was over.
 
-**What is left to try.** Ask a host again as soon as its answer is about to expire, in both clients. No fix has been tried.
+**The fix.** While a lookup waits for other rows, both clients ask again for an answer that has used up half of its time. The renewal goes to other copies like any request, if it fails or is slow.
+The old rows are kept until it comes, and no lookup waits only for a renewal.
+
+**Tests.** `TestALookupThatWaitsUntilItsDeadlineKeepsAHealthyHostsRows`, `TestALookupTakesRenewedRowsWholeAndWaitsForNoRenewal` and `test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows`.
+
+**Cost.** A word of memory for each row of a lookup. A host that is close to the bound gets more calls from lookups that are held up elsewhere, at most one for each hedging delay.
+
+**Limits.** Rows are still given up if their hosts refuse the renewal, or if an answer is good for less than about two hedging delays.

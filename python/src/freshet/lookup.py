@@ -61,9 +61,13 @@ class _Request:
     unplaced: bool = False  # there was no other host at the time
     repeated: bool = False  # its host has refused these rows, with others
     good_for: float = math.inf  # how long after it was sent its answer stays within the staleness bound
+    renewed: bool = False  # its answer has used up half of its time, and a newer one has been asked for
+
+    def age(self) -> float:
+        return max(time.monotonic() - self.sent, time.time() - self.sent_by_wall)
 
     def expired(self) -> bool:
-        return max(time.monotonic() - self.sent, time.time() - self.sent_by_wall) >= self.good_for
+        return self.age() >= self.good_for
 
 
 class Lookup:
@@ -77,12 +81,13 @@ class Lookup:
         self._routes = routes
         self._patience = patience
         self._heft = 1  # how many times longer than a small one this wave may take
-        self._unanswered = 0  # of this wave
         self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
         self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
         self._unreachable: set[Host] = set()
         self._redialled = contextlib.ExitStack()
         self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
+        self._sources = np.full(len(rows.ids), -1)  # for each row that is answered, its place in _taken
+        self._wanted = np.ones(len(rows.ids), np.bool_)  # the rows that are unanswered, or being renewed
 
     def run(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
         """Asks once more for rows that have expired, and for all that it lacks if new hosts are known by then."""
@@ -96,15 +101,31 @@ class Lookup:
 
     def _forget_expired(self) -> Positions:
         """Gives up the rows that may have passed the bound while the lookup waited for others, and returns them."""
-        taken, self._taken, expired = self._taken, [], []
-        for request, host in taken:
-            if request.expired():
-                self._rows.forget(request.positions)
+        expired = []
+        for place, (request, host) in enumerate(self._taken):
+            if request.expired() and len(held := self._still_from(place)):
+                self._rows.forget(held)
+                self._sources[held], self._wanted[held] = -1, True
                 self.failures.append(_late(host))
-                expired.append(request.positions)
-            else:
-                self._taken.append((request, host))
+                expired.append(held)
         return np.unique(np.concatenate(expired)) if expired else np.empty(0, np.intp)
+
+    def _still_from(self, place: int) -> Positions:
+        """The rows that have one of the answers that were taken, and no later one."""
+        positions = self._taken[place][0].positions
+        return positions[np.flatnonzero(self._sources[positions] == place)]
+
+    def _renew(self) -> None:
+        """Asks again for rows before they expire, since the wait for others may leave no time afterwards.
+
+        They are kept until a newer answer comes.
+        """
+        for place, (request, _) in enumerate(self._taken):
+            if not request.renewed and request.age() >= request.good_for / 2:
+                request.renewed = True
+                if len(held := self._still_from(place)):
+                    self._wanted[held] = True
+                    self._send(_Request(held, request.holders, request.asked[-1:]))
 
     def _run_waves(self, positions: Positions, deadline: float) -> None:
         step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
@@ -120,7 +141,7 @@ class Lookup:
 
     def _start(self, wave: Positions) -> None:
         table, places, ids = self._rows.table, self._routes.places, self._rows.ids[wave]
-        self._heft, self._unanswered = 100 if table.dense else 1 + len(ids) // 4096, len(ids)
+        self._heft = 100 if table.dense else 1 + len(ids) // 4096
         for place, positions in split(places[table.partitions(ids, len(places))]):
             holders = self._routes.holders[place]
             if not holders:
@@ -133,11 +154,14 @@ class Lookup:
         self._finished = queue.SimpleQueue()
         self._unreachable.clear()
         self._redialled.close()
+        for request, _ in self._taken:
+            request.renewed = False  # if it is still needed, its renewal has just been cancelled
 
     def _wait(self, deadline: float) -> None:
         patience = self._patience.wait(self._heft)
         slow = time.monotonic() + patience
-        while self._unanswered and self._waiting:
+        # No lookup waits only to renew a row.
+        while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
             try:
                 self._finish(self._finished.get(timeout=max(min(slow, deadline) - time.monotonic(), 0)))
             except queue.Empty:
@@ -145,6 +169,7 @@ class Lookup:
                     raise TimeoutError("the hosts did not answer in time") from None
                 for request in list(self._waiting.values()):
                     self._pass_on(request)
+                self._renew()
                 slow = time.monotonic() + patience
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
@@ -195,10 +220,10 @@ class Lookup:
                 request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9
             if request.expired():
                 raise _late(answer.host)
-            if new := np.count_nonzero(~self._rows.answered[request.positions]):
+            if not self._answered(request):
                 self._rows.take(request.positions, answer)
+                self._sources[request.positions], self._wanted[request.positions] = len(self._taken), False
                 self._taken.append((request, answer.host))
-                self._unanswered -= int(new)
         except FreshetError as error:
             self.failures.append(error)
             if isinstance(error, DamagedAnswerError):
@@ -246,7 +271,7 @@ class Lookup:
                 request.unplaced = not self._ask(request.positions, request.holders, request.asked)
 
     def _answered(self, request: _Request) -> bool:
-        return bool(self._rows.answered[request.positions].all())
+        return not self._wanted[request.positions].any()
 
 
 def _late(host: str) -> NotReadyError:

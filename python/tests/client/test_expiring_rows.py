@@ -1,0 +1,45 @@
+"""One shard's host is close to the staleness bound, and the other's is silent."""
+
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import numpy as np
+
+from freshet.discovery import Host, Routes
+from freshet.lookup import Lookup, Patience
+from freshet.node import Node
+from freshet.rows import Rows
+from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
+
+
+def serve(lookup):
+    method = grpc.unary_unary_rpc_method_handler(lookup, LookupRequest.FromString, LookupResponse.SerializeToString)
+    service = grpc.method_handlers_generic_handler("freshet.v1.LookupService", {"Lookup": method})
+    server = grpc.server(ThreadPoolExecutor(2), [service])
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    return server, Host(Node(address, "host", None), "europe")
+
+
+def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reader):
+    table, ids = reader.table("users"), np.arange(20, dtype=np.uint64)
+    calls, over = itertools.count(1), threading.Event()
+
+    def near_the_bound(request, _):
+        count, call = len(request.ids), next(calls)
+        answer = LookupResponse(versions=[call] * count, found=[True] * count, values=bytes(count * table.width))
+        answer.good_for.seconds = 2 if call == 1 else 3600
+        return answer
+
+    servers, hosts = zip(serve(near_the_bound), serve(lambda *_: over.wait()), strict=True)
+    rows, routes = Rows(table, ids), Routes({"users": table}, [hosts[:1], hosts[1:]], np.arange(2, dtype=np.uint16))
+    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 4)
+    over.set()
+    for server, host in zip(servers, hosts, strict=True):
+        host.node.close()
+        server.stop(None).wait()
+    assert (rows.answered == (table.partitions(ids, 2) == 0)).all()
+    assert (rows.versions[rows.answered] == 2).all()
