@@ -78,3 +78,13 @@ func TestALookupThatAHostCancelsGoesToAnother(t *testing.T) {
 		t.Errorf("the first host is avoided until %v, and the error is %v", canceller[0].avoidUntil.Load(), err)
 	}
 }
+
+func TestANewReaderGetsPastDeadRelaysAndTwoDeadHosts(t *testing.T) {
+	dead, alive := listed(t, failingHost{code: codes.Unavailable}, 4), listed(t, wholeHost, 1)
+	dead[0].isRelay.Store(true)
+	dead[1].isRelay.Store(true)
+	alive[0].ready.Store(false) // so that it is asked last
+	if err := lookUpAmong(t, slices.Concat(dead, alive)); err != nil {
+		t.Error(err)
+	}
+}

@@ -42,14 +42,17 @@ type server struct {
 	region     string                    // of the relay that first listed it
 	ready      atomic.Bool               // by a relay's latest word
 	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
-	// proven says that it is more than a listing, which any host can make up: it has answered, or is at a relay's address.
-	proven atomic.Bool
+	// answered says that it has given this reader rows, and isRelay that it is at a relay's address.
+	answered, isRelay atomic.Bool
 
 	// Only discovery touches these.
 	// shards has all that the latest listings of its address gave. Any host can list another's address, so none may replace another.
 	shards []span
 	listed time.Time
 }
+
+// proven reports whether it is more than a listing, which any host can make up.
+func (s *server) proven() bool { return s.answered.Load() || s.isRelay.Load() }
 
 // discovery learns a region's hosts from its relays. Apart from clusterID, it is not safe for concurrent use.
 type discovery struct {
@@ -125,7 +128,7 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 		}
 		server.ready.Store(ready[address])
 		if d.relays[address] != nil {
-			server.proven.Store(true)
+			server.isRelay.Store(true)
 		}
 		for _, shard := range server.shards {
 			for p := shard.first; p < shard.end && int(p) < len(view.holders); p++ {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCopies is the most hosts asked for one row, so that a region that
+	// maxCopies is the most hosts asked for one row, but see triesAllowed, so that a region that
 	// refuses everything does not multiply its own load by its size.
 	maxCopies = 4
 	// provenCopies is how many of those, the last, are kept for proven hosts, so that false listings cannot use up all.
@@ -189,7 +189,7 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 	if len(well) == 0 {
 		well = doubtful
 	}
-	if len(well) > 0 && len(before) < maxCopies {
+	if len(well) > 0 && len(before) < triesAllowed(before) {
 		return well[l.turn%len(well)]
 	}
 	for i, host := range before {
@@ -201,9 +201,21 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 	return nil
 }
 
+// triesAllowed gives back the tries that went to relays which have never answered. Those
+// were preferred on no evidence that they are alive, and must not take the place of hosts that are.
+func triesAllowed(before []*server) int {
+	guesses := 0
+	for _, host := range before {
+		if host.isRelay.Load() && !host.answered.Load() {
+			guesses++
+		}
+	}
+	return maxCopies + min(guesses, provenCopies)
+}
+
 // provenOf returns those that are proven and ready.
 func provenOf(hosts []*server) []*server {
-	return slices.DeleteFunc(slices.Clone(hosts), func(host *server) bool { return !host.proven.Load() || !host.ready.Load() })
+	return slices.DeleteFunc(slices.Clone(hosts), func(host *server) bool { return !host.proven() || !host.ready.Load() })
 }
 
 func (l *lookup) send(ctx context.Context, r *request) {
@@ -261,8 +273,8 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		}
 		return
 	}
-	if !r.host().proven.Load() {
-		r.host().proven.Store(true)
+	if !r.host().answered.Load() {
+		r.host().answered.Store(true)
 	}
 	l.patience.learn(time.Since(r.sent), l.heft())
 	if !r.hedged && r.host().avoidUntil.Load() != nil {

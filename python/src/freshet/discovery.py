@@ -27,8 +27,9 @@ class Host:
     region: str  # of the relay that first listed it
     ready: bool = False  # by a relay's latest word
     avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
-    #: It is more than a listing, which any host can make up: it has answered, or is at a relay's address.
-    proven: bool = False
+    #: Either shows that it is more than a listing, which any host can make up.
+    answered: bool = False
+    is_relay: bool = False
     #: All that the latest listings of its address gave. Any host can list another's address, so none replaces another.
     shards: set[range] = field(default_factory=set)
     listed: float = 0
@@ -100,7 +101,7 @@ class Discovery:
         for address, host in list(self._hosts.items()):
             host.ready = address in ready
             if address in self._relays:
-                host.proven = True
+                host.is_relay = True
             if now - max(host.listed, self._resumed) > _FORGET_AFTER:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)

@@ -200,10 +200,12 @@ class Lookup:
         gRPC fails calls for up to a second between its own attempts, in which a host may have come back.
         """
         now = time.monotonic()
-        left = [host for host in holders if host not in before] if len(before) < _MAX_COPIES else []
+        # Relays that have never answered were preferred on no evidence that they are alive, so those tries are free.
+        allowed = _MAX_COPIES + min(sum(host.is_relay and not host.answered for host in before), _PROVEN_COPIES)
+        left = [host for host in holders if host not in before] if len(before) < allowed else []
         well = [host for host in left if host.ready and now > host.avoid_until]
         if len(before) >= _MAX_COPIES - _PROVEN_COPIES:
-            proven = [host for host in left if host.proven and host.ready]
+            proven = [host for host in left if (host.answered or host.is_relay) and host.ready]
             well = [host for host in proven if now > host.avoid_until] or proven or well
         choices = well or left or [host for host in self._unreachable if before.count(host) == 1]
         return _random.choice(choices) if choices else None
@@ -239,7 +241,7 @@ class Lookup:
                 self._unreachable.add(host)
             self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
-            host.proven = True
+            host.answered = True
             self._patience.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:
                 host.avoid_until = 0

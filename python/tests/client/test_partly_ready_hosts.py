@@ -66,3 +66,17 @@ def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader):
         host.node.close()
         each.stop(None).wait()
     assert all(outcomes)
+
+
+def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader):
+    table = reader.table("users")
+    (server, alive), (refuser, false) = serve(table, list(range(PARTITIONS))), serve(table, [])
+    dead = [Host(false.node, "europe", ready=True, is_relay=number < 2) for number in range(4)]
+    alive.ready = False  # so that it is asked last
+    rows = Rows(table, np.arange(1, dtype=np.uint64))
+    routes = Routes({"users": table}, [(*dead, alive)], np.zeros(PARTITIONS, np.uint16))
+    Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+    for each, host in (server, alive), (refuser, false):
+        host.node.close()
+        each.stop(None).wait()
+    assert rows.answered.all()
