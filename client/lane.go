@@ -74,6 +74,8 @@ type lane struct {
 	group  int
 	writer string
 	epoch  uint64
+	// stampSum is the checksum of a stamp with no sequence.
+	stampSum uint64
 
 	mu sync.Mutex
 	// parts are unacknowledged, by rising sequence. The first sent of them are
@@ -240,7 +242,7 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 		Group:  uint32(l.group),
 		Rows:   p.rows,
 		PassOn: true,
-		Stamp:  &freshetv1.Stamp{Writer: l.writer, Epoch: l.epoch, Sequence: p.sequence},
+		Stamp:  l.stamp(p),
 	}
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.
@@ -250,6 +252,14 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	}
 	l.sent++
 	return request
+}
+
+func (l *lane) stamp(p *part) *freshetv1.Stamp {
+	stamp := &freshetv1.Stamp{Writer: l.writer, Epoch: l.epoch, Sequence: p.sequence}
+	if l.stampSum != 0 {
+		stamp.Checksum = l.stampSum + p.sequence
+	}
+	return stamp
 }
 
 // receive takes one answer, and gives it to the oldest part if it is that part's.
@@ -272,7 +282,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			err = errOutOfStep
 		case status.Code(err) == codes.DataLoss:
 			// It was damaged on its way and goes again, unless our own copy is damaged too.
-			if !batch.Intact(l.parts[0].rows) {
+			if !batch.Intact(l.parts[0].rows) || !batch.StampIntact(l.stamp(l.parts[0])) {
 				l.remove(0, nil, errOwnCopyDamaged)
 			}
 			err = errRestart

@@ -79,7 +79,7 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 	life, stop := context.WithCancel(context.Background())
 	p := &Publisher{origin: origin, stop: stop}
 	for group := range origin.shape.Groups {
-		l := &lane{group: group, writer: writer, epoch: epoch, changed: make(chan struct{})}
+		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, changed: make(chan struct{})}
 		p.lanes = append(p.lanes, l)
 		p.active.Go(func() { l.run(life, origin.leaders) })
 	}
@@ -121,6 +121,9 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 		if !piece.Matches(whole) {
 			return nil, errOwnCopyDamaged
 		}
+	}
+	if !whole.AsRounded() {
+		return nil, errOwnCopyDamaged
 	}
 	for i, piece := range pieces {
 		p.lanes[piece.Group].push(receipt.parts[i])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -33,6 +34,10 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
+		}
+		some.Checksum = batch.RescueChecksum(some)
+		if !part.Matches(rows) || !slices.EqualFunc(some.Versions, part.Rows, func(version uint64, i int) bool { return version == request.Versions[i] }) {
+			return nil, errOwnCopyDamaged
 		}
 		counts, err := leader.Ask(ctx, o.leaders, part.Group, freshetv1.TableServiceClient.Rescue, some)
 		if err != nil {

@@ -120,7 +120,10 @@ type Stamp struct {
 	// Rises with each publish, from 1. Gaps are allowed. The versions of a
 	// writer's last 64 publishes to a group are remembered; an older sequence
 	// fails with OUT_OF_RANGE, and one used for other rows with ALREADY_EXISTS.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Guards the stamp as Rows.checksum does the rows, or is 0 for none. Take the XXH3 of two little-endian
+	// words, the XXH3 of writer and then epoch, and add sequence, modulo 2^64.
+	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,13 @@ func (x *Stamp) GetEpoch() uint64 {
 func (x *Stamp) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Stamp) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -795,11 +805,12 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x11OpenWriterRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\"*\n" +
 	"\x12OpenWriterResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"Q\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"m\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb0\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb0\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +

@@ -391,7 +391,11 @@ type RescueRequest struct {
 	// Publish the doubtful rows too.
 	TakeDoubtful bool `protobuf:"varint,8,opt,name=take_doubtful,json=takeDoubtful,proto3" json:"take_doubtful,omitempty"`
 	// Only count.
-	DryRun        bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
+	// versions, that of each term's id and after, highest, unsure_from, and 0 or 1 for each of from_log, guessed, take_doubtful and dry_run.
+	// A request that does not match fails with DATA_LOSS, and changes nothing.
+	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +519,13 @@ func (x *RescueRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RescueRequest) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // RescueResponse counts the rows by what became of them.
@@ -952,7 +963,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xad\x03\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xc9\x03\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -968,7 +979,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +
-	"\adry_run\x18\t \x01(\bR\x06dryRun\x1a,\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\"\xb4\x01\n" +

@@ -60,7 +60,7 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 	if err != nil {
 		return 0, err
 	}
-	stamp := &freshetv1.Stamp{Writer: writer, Epoch: epoch}
+	stamp := batch.NewStamp(writer, epoch)
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range groups {
 		calls.Go(func() error {

@@ -136,10 +136,18 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 			o.log.Warn("rows that were set aside cannot be merged", "error", err)
 			return nil
 		}
-		counts, err := leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, &freshetv1.RescueRequest{
+		request := &freshetv1.RescueRequest{
 			Table: table, Group: uint32(number), Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Versions: versions,
 			Terms: terms, Highest: uint64(position.Highest), FromLog: true, UnsureFrom: uint64(from.UnsureFrom), Guessed: from.Guessed(),
-		})
+		}
+		request.Checksum = batch.RescueChecksum(request)
+		for i, version := range versions {
+			rows.CheckLeaving(rows.Table(b.Table), row.Row{Key: b.Table.Key(b.ID(i)), Version: row.Version(version), Value: b.Value(i)})
+		}
+		if rows.Damaged() {
+			return rowset.ErrDamaged
+		}
+		counts, err := leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, request)
 		doubtful += counts.GetDoubtful()
 		return err
 	})

@@ -103,7 +103,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	began := clock.Now()
 	entry, err := o.entry(ctx, request)
 	// The entry is sealed by now, so the client's checksum can be let go. Damage also explains any other error.
-	if !batch.Intact(request.Rows) {
+	if !batch.Intact(request.Rows) || !batch.StampIntact(request.Stamp) {
 		return batch.ErrDamaged
 	}
 	if err != nil {
@@ -155,10 +155,12 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err := o.checkGroup(request.Group); err != nil {
 		return nil, err
 	}
-	given := request.Stamp
-	stamp := ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
 	if request.Rows == nil {
-		return ledger.OpenEntry(time.Now(), stamp)
+		entry, err := ledger.OpenEntry(time.Now(), stampOf(request))
+		if err != nil {
+			return nil, err
+		}
+		return sealIf(entry, func(inside []byte) bool { return ledger.HasStamp(inside, stampOf(request)) })
 	}
 	b, err := o.batch(ctx, request.Rows)
 	if err != nil {
@@ -167,12 +169,24 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err := o.awaitLogged(ctx, int(request.Group), request.Rows.Table); err != nil {
 		return nil, asStatus(err)
 	}
-	entry, err := ledger.PublishEntry(time.Now(), stamp, b, o.shape, int(request.Group))
+	entry, err := ledger.PublishEntry(time.Now(), stampOf(request), b, o.shape, int(request.Group))
 	if err != nil {
 		return nil, err
 	}
-	sealed := group.Seal(o.withFlags(entry, request.Rows))
-	if inside, intact := group.Unseal(sealed); !intact || !ledger.Publishes(inside, b) {
+	return sealIf(o.withFlags(entry, request.Rows), func(inside []byte) bool {
+		return ledger.Publishes(inside, b) && ledger.HasStamp(inside, stampOf(request))
+	})
+}
+
+func stampOf(request *freshetv1.PublishToGroupRequest) ledger.Stamp {
+	given := request.Stamp
+	return ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
+}
+
+// sealIf seals an entry, and only then asks whether what is under the seal is right.
+func sealIf(entry []byte, isRight func(inside []byte) bool) ([]byte, error) {
+	sealed := group.Seal(entry)
+	if inside, intact := group.Unseal(sealed); !intact || !isRight(inside) {
 		return nil, asStatus(batch.ErrDamaged)
 	}
 	return sealed, nil

@@ -16,6 +16,9 @@ import (
 
 // Rescue is part of the TableService. See ledger/rescue.go for the rule.
 func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
+	if !batch.RescueIntact(request) {
+		return nil, asStatus(batch.ErrDamaged)
+	}
 	salvaged, err := o.salvagedRows(ctx, request)
 	if err != nil {
 		return nil, invalid(err)
@@ -23,6 +26,9 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 	defer cancel()
 	response, err := o.rescue(ctx, request, salvaged)
+	if err == nil && !batch.RescueIntact(request) {
+		err = batch.ErrDamaged // rows that were left out may have been misjudged
+	}
 	return response, asStatus(err)
 }
 
@@ -70,9 +76,20 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	}
 	entry, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
 	if err == nil {
-		_, err = o.proposeAndWait(ctx, number, ledger.AsRescue(entry, row.Version(judgedAt)))
+		entry, err = sealRescue(entry, row.Version(judgedAt), request, salvaged, lost)
+	}
+	if err == nil {
+		_, err = o.proposeAndWait(ctx, number, entry)
 	}
 	return response, err
+}
+
+// sealRescue seals the entry that publishes the lost rows, and then follows them back to the request's checksum.
+func sealRescue(entry []byte, judgedAt row.Version, request *freshetv1.RescueRequest, salvaged, lost batch.Batch) ([]byte, error) {
+	return sealIf(ledger.AsRescue(entry, judgedAt), func(inside []byte) bool {
+		return ledger.HasStamp(inside, ledger.Stamp{After: uint64(judgedAt)}) &&
+			ledger.Publishes(inside, lost) && lost.Within(salvaged) && batch.RescueIntact(request)
+	})
 }
 
 // chooseLost judges the salvaged rows, and returns their counts and those to publish.

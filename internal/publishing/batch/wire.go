@@ -29,6 +29,48 @@ func checksum(rows *freshetv1.Rows) uint64 {
 	return hashWords([]uint64{xxh3.HashString(rows.Table), hashWords(rows.Ids), xxh3.Hash(rows.Values), hashWords(rows.Deletes)})
 }
 
+// NewStamp returns a writer's stamp with a checksum, and no sequence yet.
+func NewStamp(writer string, epoch uint64) *freshetv1.Stamp {
+	return &freshetv1.Stamp{Writer: writer, Epoch: epoch, Checksum: hashWords([]uint64{xxh3.HashString(writer), epoch})}
+}
+
+// StampIntact reports whether a stamp passes its checksum, or has none.
+func StampIntact(stamp *freshetv1.Stamp) bool {
+	return stamp.GetChecksum() == 0 || stamp.Checksum == NewStamp(stamp.Writer, stamp.Epoch).Checksum+stamp.Sequence
+}
+
+// RescueChecksum returns the checksum that a rescue should have.
+func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
+	var terms []uint64
+	for _, term := range r.Terms {
+		terms = append(terms, term.Id, term.After)
+	}
+	rows := &freshetv1.Rows{Table: r.Table, Ids: r.Ids, Values: r.Values, Deletes: r.Deletes}
+	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.UnsureFrom, 0, 0, 0, 0}
+	for i, flag := range []bool{r.FromLog, r.Guessed, r.TakeDoubtful, r.DryRun} {
+		if flag {
+			words[5+i] = 1
+		}
+	}
+	return hashWords(words)
+}
+
+// RescueIntact reports whether a rescue passes its checksum, or has none.
+func RescueIntact(r *freshetv1.RescueRequest) bool {
+	return r.Checksum == 0 || r.Checksum == RescueChecksum(r)
+}
+
+// Within reports whether each of b's rows is one of another batch's, in the same order. Ask it when you would ask Matches.
+func (b Batch) Within(whole Batch) bool {
+	found := 0
+	for i := range whole.Len() {
+		if found < b.Len() && b.ID(found) == whole.ID(i) && bytes.Equal(b.Value(found), whole.Value(i)) {
+			found++
+		}
+	}
+	return found == b.Len()
+}
+
 func hashWords(words []uint64) uint64 {
 	encoded := make([]byte, 0, 8*len(words))
 	for _, word := range words {

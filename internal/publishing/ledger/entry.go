@@ -151,6 +151,16 @@ func Publishes(entry []byte, b batch.Batch) bool {
 	return bytes.Equal(p.values, b.Values)
 }
 
+// HasStamp reports whether an entry from PublishEntry or OpenEntry still has a stamp.
+func HasStamp(entry []byte, stamp Stamp) bool {
+	var h head
+	if _, err := binary.Decode(entry[1:], binary.LittleEndian, &h); err != nil {
+		return false
+	}
+	rest := entry[1+headBytes:]
+	return int(h.WriterBytes) <= len(rest) && stamp == Stamp{string(rest[:h.WriterBytes]), h.Epoch, h.Sequence, h.After}
+}
+
 // fingerprintAt is where head.Fingerprint lies in an entry.
 const fingerprintAt = 1 + 4*8
 

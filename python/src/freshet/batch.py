@@ -11,9 +11,10 @@ import xxhash
 from numpy.typing import NDArray
 
 from freshet.arrays import Array, Ids, Positions, as_ids, as_numpy, split
+from freshet.errors import FreshetError
 from freshet.grid import Grid
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.v1.publish_pb2 import Rows
+from freshet.v1.publish_pb2 import Rows, Stamp
 
 #: Enough to hide the cost of a request, and little enough to pipeline.
 _PART_BYTES = 512 << 10
@@ -34,6 +35,12 @@ class Batch:
     bulk: bool = False
     #: Once this is set, the publisher queues and sends no more of the rows. See Publisher.withdraw.
     withdrawn: threading.Event | None = None
+    #: For each row, a check of its id and bytes as they were when the batch was made.
+    parities: Ids | None = field(default=None, repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        if self.parities is None:
+            object.__setattr__(self, "parities", _parities(self.ids, self.values))
 
     @classmethod
     def writing(
@@ -76,19 +83,50 @@ class Batch:
         if self.values is None:
             message.checksum = _checksum(self.table.name, [], b"", self.ids[rows])
             message.deletes.extend(ids.tolist())
+            self._check(rows, ids, None)
             return 8 * len(rows)
         values = self.values.take(rows, axis=0).tobytes()
-        message.checksum = _checksum(self.table.name, self.ids[rows], self.values.take(rows, axis=0).tobytes(), [])
+        summed = self.values.take(rows, axis=0)
+        message.checksum = _checksum(self.table.name, self.ids[rows], summed.tobytes(), [])
         message.ids.extend(ids.tolist())
         message.values = values
+        self._check(rows, ids, summed)
         if self.importance is not None:
             message.importance.extend(self.importance[rows].tolist())
         return 8 * len(rows) + len(values)
+
+    def _check(self, rows: Positions, ids: Ids, values: NDArray[np.uint8] | None) -> None:
+        if self.parities is None or not np.array_equal(self.parities[rows], _parities(ids, values)):
+            raise FreshetError(
+                "the batch has changed since it was rounded, and may have been published in part: "
+                "publish its rows again, and if nothing wrote to it, check this machine's memory"
+            )
+
+
+def _parities(ids: Ids, values: NDArray[np.uint8] | None) -> Ids:
+    return ids.copy() if values is None else ids ^ np.bitwise_xor.reduce(values, axis=1)
 
 
 def intact(message: Rows) -> bool:
     """Whether a message's rows still pass their checksum."""
     return message.checksum in (0, _checksum(message.table, list(message.ids), message.values, list(message.deletes)))
+
+
+def new_stamp(writer: str, epoch: int) -> Stamp:
+    """With a checksum, and no sequence yet."""
+    checksum = xxhash.xxh3_64_intdigest(_words([xxhash.xxh3_64_intdigest(writer.encode()), epoch]))
+    return Stamp(writer=writer, epoch=epoch, checksum=checksum)
+
+
+def set_sequence(stamp: Stamp, sequence: int) -> None:
+    """Changes the checksum by the difference, which keeps a flipped bit in view."""
+    if stamp.checksum:
+        stamp.checksum = (stamp.checksum - stamp.sequence + sequence) % 2**64
+    stamp.sequence = sequence
+
+
+def stamp_intact(stamp: Stamp) -> bool:
+    return stamp.checksum in (0, (new_stamp(stamp.writer, stamp.epoch).checksum + stamp.sequence) % 2**64)
 
 
 def _checksum(table: str, ids: Ids | list[int], values: bytes, deletes: Ids | list[int]) -> int:

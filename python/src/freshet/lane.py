@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import grpc
 
-from freshet.batch import intact
+from freshet.batch import intact, set_sequence, stamp_intact
 from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.interrupts import Condition
 from freshet.leaders import Leaders
@@ -142,7 +142,8 @@ class Lane:
             else:
                 if part.request.HasField("rows"):
                     self._sequence += 1
-                    part.request.stamp.sequence = part.sequence = self._sequence
+                    part.sequence = self._sequence
+                    set_sequence(part.request.stamp, part.sequence)
                 self._parts.append(part)
                 self._changed.notify_all()
 
@@ -263,7 +264,8 @@ class Lane:
         named = [int(entry.value) for entry in error.trailing_metadata() or () if entry.key == "freshet-sequence"]
         with self._changed:
             if self._parts and all(map(self._is_oldest, named)):
-                if error.code() == grpc.StatusCode.DATA_LOSS and intact(self._parts[0].request.rows):
+                request = self._parts[0].request
+                if error.code() == grpc.StatusCode.DATA_LOSS and intact(request.rows) and stamp_intact(request.stamp):
                     return  # It was damaged on its way, and goes again.
                 self._parts.pop(0).answer.set_exception(_refusal(error))
                 self._sent = max(self._sent - 1, 0)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from freshet.answers import read_intact
 from freshet.arrays import Array, Positions
-from freshet.batch import Batch
+from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
 from freshet.errors import FreshetError, explain, transient
 from freshet.formats import decode
@@ -212,7 +212,7 @@ class Publisher:
         if not 1 <= len(writer.encode()) <= 128:
             raise ValueError(f"writer is {writer!r}: give a name of 1 to 128 bytes")
         deadline = self._deadline()
-        stamp = Stamp(writer=writer, epoch=_wait(self._push(PublishToGroupRequest(), deadline), deadline).version)
+        stamp = new_stamp(writer, _wait(self._push(PublishToGroupRequest(), deadline), deadline).version)
         requests = [PublishToGroupRequest(group=group, stamp=stamp) for group in range(len(self._lanes))]
         for moved in [self._push(request, deadline) for request in requests]:
             _wait(moved, deadline)

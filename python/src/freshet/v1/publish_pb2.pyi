@@ -20,14 +20,16 @@ class OpenWriterResponse(_message.Message):
     def __init__(self, epoch: _Optional[int] = ...) -> None: ...
 
 class Stamp(_message.Message):
-    __slots__ = ("writer", "epoch", "sequence")
+    __slots__ = ("writer", "epoch", "sequence", "checksum")
     WRITER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     writer: str
     epoch: int
     sequence: int
-    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
+    checksum: int
+    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class Rows(_message.Message):
     __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum")
