@@ -138,3 +138,35 @@ func TestALookupTakesRenewedRowsWholeAndWaitsForNoRenewal(t *testing.T) {
 		t.Errorf("got %+v, %v", rows, err)
 	}
 }
+
+// hostAtTheBound has partition 0 so close to the bound that an answer with a row of it is late.
+type hostAtTheBound struct {
+	freshetv1.UnimplementedLookupServiceServer
+}
+
+func inPartitionZero(id uint64) bool {
+	return partition.Of(halvesTable.id().Key(id), halvesPartitions) == 0
+}
+
+func (hostAtTheBound) Lookup(_ context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	goodFor, count := time.Hour, len(request.Ids)
+	if slices.ContainsFunc(request.Ids, inPartitionZero) {
+		goodFor = time.Nanosecond
+	}
+	return &freshetv1.LookupResponse{
+		Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count), GoodFor: durationpb.New(goodFor),
+	}, nil
+}
+
+func TestAPartitionAtTheBoundTakesNoOthersRowsWithIt(t *testing.T) {
+	reader := &Reader{}
+	reader.SetHedge(DefaultHedge)
+	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{listed(t, hostAtTheBound{}, 1)}, halvesPartitions)})
+	ids := []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
+	rows, err := reader.Lookup(t.Context(), "items", ids)
+	for i, id := range ids {
+		if err == nil || (rows.Hosts[i] == "") != inPartitionZero(id) {
+			t.Fatalf("the rows came from %q, with %v", rows.Hosts, err)
+		}
+	}
+}

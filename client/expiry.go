@@ -23,7 +23,7 @@ func (e expiry) check(host string) error {
 	if now := time.Now(); e.at.IsZero() || now.Before(e.at) && now.Round(0).Before(e.at) {
 		return nil
 	}
-	return &NotReadyError{Host: host, Reason: "its answer took so long that it may have passed the staleness bound"}
+	return &NotReadyError{Host: host, Reason: "its answer took so long that it may have passed the staleness bound", late: true}
 }
 
 // halfGone reports whether half of the time since a request was sent is up.

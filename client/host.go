@@ -28,6 +28,8 @@ type NotReadyError struct {
 	Age time.Duration
 	// ready lists the partitions that it could answer for.
 	ready []uint32
+	// late says that the host did answer, and that the answer expired.
+	late bool
 }
 
 func (e *NotReadyError) Error() string {

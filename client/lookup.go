@@ -51,6 +51,7 @@ type request struct {
 	sent      time.Time
 	hedged    bool // the rows have been passed on to other hosts
 	repeated  bool // its host has refused these rows, with others
+	apart     bool // it is for one partition, of an answer that expired
 	// unplaced is the positions for which there was no other host at the time.
 	unplaced []int
 	// taken is the positions that were filled from its answer.
@@ -84,7 +85,7 @@ func (l *lookup) run(ctx context.Context) error {
 	// Rows may have expired while the lookup waited for others. Their hosts are asked again, but only once, so that this ends.
 	for _, r := range l.forgetExpired() {
 		if ctx.Err() == nil {
-			l.send(ctx, &request{positions: r.taken, sent: time.Now(), asked: []*server{r.host()}})
+			l.askApart(ctx, r.taken, []*server{r.host()})
 		}
 	}
 	l.wait(ctx, slow.C)
@@ -299,6 +300,10 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 // Each such request is smaller than the last, so this ends.
 func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	refusal, refused := errors.AsType[*NotReadyError](r.err)
+	if refused && refusal.late && !r.apart {
+		l.askApart(ctx, r.positions, r.asked)
+		r.positions = nil
+	}
 	if !refused || len(refusal.ready) == 0 {
 		return
 	}
@@ -319,7 +324,22 @@ func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	// With no rest, the host has become ready since it refused. It gets one more try.
 	if len(ready) > 0 && (len(rest) > 0 || !r.repeated) {
 		r.positions = rest
-		l.send(ctx, &request{positions: ready, sent: time.Now(), asked: r.asked, repeated: true})
+		l.send(ctx, &request{positions: ready, sent: time.Now(), asked: r.asked, repeated: true, apart: r.apart})
+	}
+}
+
+// askApart asks a host again for the rows of an answer that has expired, with a request for each partition.
+// An answer lasts only as long as its stalest partition, which must not take the others with it again.
+func (l *lookup) askApart(ctx context.Context, positions []int, asked []*server) {
+	shares := map[partition.ID][]int{}
+	for _, i := range positions {
+		if l.wants(i) {
+			p := partition.Of(l.rows.Table.id().Key(l.rows.IDs[i]), len(l.routes.holders))
+			shares[p] = append(shares[p], i)
+		}
+	}
+	for _, share := range shares {
+		l.send(ctx, &request{positions: share, sent: time.Now(), asked: asked, apart: true})
 	}
 }
 

@@ -12,6 +12,10 @@ The old rows are kept until it comes, and no lookup waits only for a renewal.
 
 **Tests.** `TestALookupThatWaitsUntilItsDeadlineKeepsAHealthyHostsRows`, `TestALookupTakesRenewedRowsWholeAndWaitsForNoRenewal` and `test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows`.
 
-**Cost.** A word of memory for each row of a lookup. A host that is close to the bound gets more calls from lookups that are held up elsewhere, at most one for each hedging delay.
+**A sibling,** which the audit found in `bulk-delete-chaos` with seed 412004 and `tombstones` with seed 412012. An answer lasts only as long as its stalest partition. If it expired on its way,
+or a second time, the rows of all its partitions were lost, though time was left. Now the host is asked once more, with a request for each partition:
+`TestAPartitionAtTheBoundTakesNoOthersRowsWithIt` and `test_a_partition_at_the_bound_takes_no_others_rows_with_it`.
+
+**Cost.** A word of memory for each row of a lookup. A host that is close to the bound gets more calls from lookups that are held up elsewhere, at most one for each hedging delay. An expired answer costs a call for each of its partitions.
 
 **Limits.** Rows are still given up if their hosts refuse the renewal, or if an answer is good for less than about two hedging delays.

@@ -60,6 +60,7 @@ class _Request:
     hedged: bool = False  # the rows have been passed on to another host
     unplaced: bool = False  # there was no other host at the time
     repeated: bool = False  # its host has refused these rows, with others
+    apart: bool = False  # it is for one partition, of an answer that expired
     good_for: float = math.inf  # how long after it was sent its answer stays within the staleness bound
     renewed: bool = False  # its answer has used up half of its time, and a newer one has been asked for
 
@@ -93,10 +94,11 @@ class Lookup:
         """Asks once more for rows that have expired, and for all that it lacks if new hosts are known by then."""
         self._run_waves(np.arange(len(self._rows.ids)), deadline)
         again, routes = self._forget_expired(), newest_routes() if newest_routes else self._routes
+        expired = len(again) > 0
         if routes is not self._routes and not routes.hosts() <= self._routes.hosts():
             again, self._routes = np.flatnonzero(~self._rows.answered), routes
         if len(again) and time.monotonic() < deadline:
-            self._run_waves(again, deadline)
+            self._run_waves(again, deadline, apart=expired)
             self._forget_expired()
 
     def _forget_expired(self) -> Positions:
@@ -127,11 +129,11 @@ class Lookup:
                     self._wanted[held] = True
                     self._send(_Request(held, request.holders, request.asked[-1:]))
 
-    def _run_waves(self, positions: Positions, deadline: float) -> None:
+    def _run_waves(self, positions: Positions, deadline: float, *, apart: bool = False) -> None:
         step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
         for start in range(0, len(positions), step):
             try:
-                self._start(positions[start : start + step])
+                self._start(positions[start : start + step], apart)
                 self._wait(deadline)
             except TimeoutError as error:
                 self.failures.append(error)
@@ -139,14 +141,20 @@ class Lookup:
             finally:
                 self._end()
 
-    def _start(self, wave: Positions) -> None:
+    def _start(self, wave: Positions, apart: bool) -> None:
         table, places, ids = self._rows.table, self._routes.places, self._rows.ids[wave]
         self._heft = 100 if table.dense else 1 + len(ids) // 4096
         for place, positions in split(places[table.partitions(ids, len(places))]):
             holders = self._routes.holders[place]
             if not holders:
                 self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
-            self._ask(wave[positions], holders, ())
+            for share in self._by_partition(wave[positions]) if apart else [wave[positions]]:
+                self._ask(share, holders, ())
+
+    def _by_partition(self, positions: Positions) -> list[Positions]:
+        """An answer lasts only as long as its stalest partition, which must not take the others with it again."""
+        partitions = self._rows.table.partitions(self._rows.ids[positions], len(self._routes.places))
+        return [positions[share] for _, share in split(partitions)]
 
     def _end(self) -> None:
         while self._waiting:
@@ -221,6 +229,10 @@ class Lookup:
             if answer.HasField("good_for"):
                 request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9
             if request.expired():
+                if not request.apart and not self._answered(request):
+                    for share in self._by_partition(request.positions):
+                        self._send(_Request(share, request.holders, request.asked, apart=True))
+                    request.positions = request.positions[:0]
                 raise _late(answer.host)
             if not self._answered(request):
                 self._rows.take(request.positions, answer)
@@ -260,7 +272,9 @@ class Lookup:
         ids = self._rows.ids[request.positions]
         ready = np.isin(self._rows.table.partitions(ids, len(self._routes.places)), partitions)
         if ready.any() and not (ready.all() and request.repeated):
-            again = _Request(request.positions[ready], request.holders, request.asked, repeated=True)
+            again = _Request(
+                request.positions[ready], request.holders, request.asked, repeated=True, apart=request.apart
+            )
             request.positions = request.positions[~ready]
             self._send(again)
 

@@ -43,3 +43,20 @@ def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reade
         server.stop(None).wait()
     assert (rows.answered == (table.partitions(ids, 2) == 0)).all()
     assert (rows.versions[rows.answered] == 2).all()
+
+
+def test_a_partition_at_the_bound_takes_no_others_rows_with_it(reader):
+    table, ids = reader.table("users"), np.arange(40, dtype=np.uint64)
+
+    def at_the_bound(request, _):
+        count, partitions = len(request.ids), table.partitions(np.array(request.ids, np.uint64), 4)
+        answer = LookupResponse(versions=[1] * count, found=[True] * count, values=bytes(count * table.width))
+        answer.good_for.FromNanoseconds(1 if 0 in partitions else 3600 * 10**9)
+        return answer
+
+    server, host = serve(at_the_bound)
+    rows, routes = Rows(table, ids), Routes({"users": table}, [(host,)], np.zeros(4, np.uint16))
+    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 60)
+    host.node.close()
+    server.stop(None).wait()
+    assert (rows.answered == (table.partitions(ids, 4) != 0)).all()
