@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -88,15 +89,39 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 	if table, err := findTable(*o.tables.Load(), name); err == nil {
 		return table, nil
 	}
-	if _, err := o.describe(ctx, o.leaders.Addresses()); err != nil {
-		return Table{}, err
+	// A node that is cut off from the others has not heard of a new table, so the first to lack it does not decide.
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var unknown atomic.Pointer[error]
+	_, err := o.describeBy(asking, o.leaders.Addresses(), func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+		description, err := describePatiently(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		if _, err = findTable(tablesOf(description), name); err != nil && unknown.CompareAndSwap(nil, &err) {
+			time.AfterFunc(otherNodesPatience, stop)
+		}
+		return description, err
+	})
+	switch {
+	case err == nil:
+		return findTable(*o.tables.Load(), name)
+	case unknown.Load() != nil:
+		return Table{}, *unknown.Load()
 	}
-	return findTable(*o.tables.Load(), name)
+	return Table{}, err
 }
+
+// otherNodesPatience is how long a table that one origin node does not know is still asked of the others.
+const otherNodesPatience = 5 * time.Second
 
 // describe waits for the first answer of any node, and keeps its tables.
 func (o *Origin) describe(ctx context.Context, addresses []string) (*freshetv1.DescribeResponse, error) {
-	description, err := describeOrigin(ctx, addresses, o.options, describePatiently)
+	return o.describeBy(ctx, addresses, describePatiently)
+}
+
+func (o *Origin) describeBy(ctx context.Context, addresses []string, ask describer) (*freshetv1.DescribeResponse, error) {
+	description, err := describeOrigin(ctx, addresses, o.options, ask)
 	if err == nil {
 		o.description.Store(description)
 		o.tables.Store(new(tablesOf(description)))

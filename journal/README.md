@@ -251,6 +251,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
+- [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)

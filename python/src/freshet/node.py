@@ -2,7 +2,7 @@
 
 import hashlib
 import queue
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
@@ -141,8 +141,14 @@ class SilentError(FreshetError):
     """No node answered, but one may later."""
 
 
-def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[DescribeResponse]:
-    """Asks all nodes at once. After the first answer it waits only linger seconds for each further one."""
+def describe(
+    nodes: Sequence[Node],
+    timeout: float,
+    *,
+    linger: float,
+    suffices: Callable[[DescribeResponse], bool] = lambda _: False,
+) -> list[DescribeResponse]:
+    """Asks all nodes at once, until an answer suffices. After the first it waits only linger seconds for each other."""
     finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
     calls = {node.describe(timeout): node for node in nodes}
     for call in calls:
@@ -169,6 +175,8 @@ def describe(nodes: Sequence[Node], timeout: float, *, linger: float) -> list[De
             silent = True
         else:
             answers.append(answer)
+            if suffices(answer):
+                break
     for call in calls:
         call.cancel()
     if not answers:

@@ -29,6 +29,8 @@ from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 
 _READ_TIMEOUT = 5.0
 _READ_PAUSE = 0.05
+#: How long a table that one origin node does not know is still asked of the others.
+_OTHER_NODES_PATIENCE = 5.0
 
 
 class Receipt:
@@ -112,7 +114,7 @@ class Publisher:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
         self._owner.check("Publisher")
         if name not in self._tables:
-            self._describe(self._leaders.addresses())
+            self._describe(self._leaders.addresses(), wanted=name)
         return find_table(self._tables, name)
 
     def grid(self, table: str) -> Grid:
@@ -223,7 +225,12 @@ class Publisher:
         self._lanes[request.group].push(part)
         return part.answer
 
-    def _describe(self, addresses: list[str]) -> DescribeResponse:
+    def _describe(self, addresses: list[str], wanted: str | None = None) -> DescribeResponse:
+        """A node that is cut off from the others has not heard of a new table, so one that lacks it does not decide."""
+
+        def suffices(answer: DescribeResponse) -> bool:
+            return wanted is None or any(table.name == wanted for table in answer.tables)
+
         deadline = self._deadline()
         with contextlib.ExitStack() as stack:
             nodes = [Node(address, "origin", self._credentials.current(), self._pin) for address in addresses]
@@ -231,12 +238,15 @@ class Publisher:
                 stack.callback(node.close)
             while True:
                 try:
-                    description = describe(nodes, timeout=min(self.timeout or math.inf, 20), linger=0)[0]
+                    timeout = min(self.timeout or math.inf, 20)
+                    answers = describe(nodes, timeout, linger=_OTHER_NODES_PATIENCE, suffices=suffices)
                 except SilentError as error:
                     if time.monotonic() > deadline:
                         raise TimeoutError(str(error)) from None
                     time.sleep(0.05)
                 else:
+                    # Tables are only ever added.
+                    description = max(answers, key=lambda answer: (suffices(answer), len(answer.tables)))
                     self._described_grids = {table.name: Grid.told(table.grid) for table in description.tables}
                     self._tables = tables_of(description)
                     return description
