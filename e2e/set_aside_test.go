@@ -301,3 +301,31 @@ func TestANewClusterGetsEveryRowThatOutlivedOneGroup(t *testing.T) {
 	c.mustCommand("import", rescued)
 	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(hundredUsers(0), outsideGroup0(hundredUsers(100)[:50]))))
 }
+
+// The host cannot write its folder for a while, which stands for one that the override has yet to reach.
+func TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasSetItsRowsAside(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	obstacle := filepath.Join(c.Hosts[0].Data, "set-aside-1")
+	c.must(os.WriteFile(obstacle, nil, 0o600))
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.overrideOnceRegionsAreSafe()
+	c.awaitStatus(`cannot set aside rows`)
+	c.awaitStatus(`yet to follow the last override`)
+	c.must(os.Remove(obstacle))
+	c.await(func() error {
+		for _, warning := range c.status().Warnings {
+			if warning.Code == "override_unfinished" {
+				return fmt.Errorf("%s: %s", warning.Subject, warning.Text)
+			}
+		}
+		return nil
+	})
+	if rows := c.salvageLossRows(c.salvageSetAside(c.Hosts[0]), "users"); rows != 100 {
+		t.Errorf("the host has set aside %d rows of 100", rows)
+	}
+}

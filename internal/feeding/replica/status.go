@@ -19,7 +19,10 @@ type Status struct {
 // CopyStatus is one partition's copy.
 type CopyStatus struct {
 	Partition partition.ID
+	Group     int
 	Frontier  row.Version
+	// Ceiling is the highest version that has come to the copy.
+	Ceiling row.Version
 	// Age is the frontier's proved age, or UnknownAge.
 	Age              time.Duration
 	Rows, Tombstones int
@@ -81,7 +84,8 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	defer c.RUnlock()
 	frontier := c.Partition.Rows.Frontier
 	status := CopyStatus{
-		Partition: c.ID, Frontier: frontier, Age: c.Age(now),
+		Partition: c.ID, Group: c.ID.Group(c.Node.options.Shape().Groups),
+		Frontier: frontier, Ceiling: c.Partition.Rows.Ceiling(), Age: c.Age(now),
 		Audits: c.audits, Mended: c.Partition.Mended, BaseBytes: c.Partition.BaseBytes(),
 	}
 	status.Rows, status.Tombstones, status.Bytes = c.Partition.Rows.Size()

@@ -19,6 +19,7 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 	node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := hostReport(shard, ready())
 		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
+		said.Eras = erasOf(state.Copies)
 		for _, peer := range state.Peers {
 			if isOwn(peer.Name) && (said.CountedBy == "" || peer.Name < said.CountedBy) {
 				said.CountedBy = peer.Name

@@ -78,6 +78,9 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	m.addEgress()
 	for _, region := range cluster.Regions {
 		m.addRegion(region)
+		for _, node := range region.Relays {
+			m.warnOfUnfinishedOverride(m.relays[node.Name])
+		}
 	}
 	sortWarnings(m.status.Warnings)
 	return m.status

@@ -1215,6 +1215,8 @@ type Relay struct {
 	Served []bool `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
 	// Whether the relay's own copy is restored and fresh.
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
+	// As for a Host, over its own copies and those of its hosts.
+	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	// The revision of its catalog. A change of relays rests on this; see package placement.
 	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// Its region, which the origin cannot look up once the relay has been removed.
@@ -1299,6 +1301,13 @@ func (x *Relay) GetServed() []bool {
 func (x *Relay) GetReady() []bool {
 	if x != nil {
 		return x.Ready
+	}
+	return nil
+}
+
+func (x *Relay) GetEras() []uint32 {
+	if x != nil {
+		return x.Eras
 	}
 	return nil
 }
@@ -1556,10 +1565,12 @@ type Host struct {
 	// Why it is not ready. Empty if it is.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The relay that is to count it.
-	CountedBy     string          `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
-	Trouble       string          `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Audits        *Audits         `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
-	Cause         v1.UnreadyCause `protobuf:"varint,7,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
+	CountedBy string          `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
+	Trouble   string          `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Audits    *Audits         `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	Cause     v1.UnreadyCause `protobuf:"varint,7,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
+	// For each group, how many eras have come to the copy that has seen the fewest. It is 0 if no copy has rows.
+	Eras          []uint32 `protobuf:"varint,8,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1652,13 @@ func (x *Host) GetCause() v1.UnreadyCause {
 		return x.Cause
 	}
 	return v1.UnreadyCause(0)
+}
+
+func (x *Host) GetEras() []uint32 {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
 }
 
 var File_report_proto protoreflect.FileDescriptor
@@ -1741,7 +1759,7 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xcb\x03\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xdf\x03\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1750,7 +1768,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04ages\x18\x03 \x03(\x11R\x04ages\x12\x12\n" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
-	"\x05ready\x18K \x03(\bR\x05ready\x12)\n" +
+	"\x05ready\x18K \x03(\bR\x05ready\x12\x12\n" +
+	"\x04eras\x18N \x03(\rR\x04eras\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
@@ -1772,7 +1791,7 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xfe\x01\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\x92\x02\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -1783,7 +1802,8 @@ const file_report_proto_rawDesc = "" +
 	"counted_by\x18\x04 \x01(\tR\tcountedBy\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x12.\n" +
-	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause2\xaa\x01\n" +
+	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\x12\x12\n" +
+	"\x04eras\x18\b \x03(\rR\x04eras2\xaa\x01\n" +
 	"\rReportService\x12M\n" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
 	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponse2b\n" +

@@ -1,0 +1,74 @@
+package status
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+)
+
+// An override reaches each copy in its own time, and the copy sets its lost rows aside only then. An operator
+// must not salvage and delete those folders before. A copy takes no version of the override's era until its rows
+// are safe, so one whose highest version is of an earlier era than its group's may have more to set aside.
+
+var overrideUnfinished = problem{"override_unfinished", warning}
+
+// mostGroups keeps a host's report within its limit. An override of a further group is not watched.
+const mostGroups = 1024
+
+// eras is report.Host.Eras.
+type eras []uint32
+
+func erasOf(copies []replica.CopyStatus) (seen eras) {
+	for _, held := range copies {
+		if held.Ceiling != 0 {
+			seen.lower(held.Group, uint32(held.Ceiling.Era())+1)
+		}
+	}
+	return seen
+}
+
+// lower takes in one more copy of a group.
+func (e *eras) lower(group int, seen uint32) {
+	if seen == 0 || group >= mostGroups {
+		return
+	}
+	for len(*e) <= group {
+		*e = append(*e, 0)
+	}
+	if (*e)[group] == 0 || seen < (*e)[group] {
+		(*e)[group] = seen
+	}
+}
+
+// lowerEras takes in the hosts that are reporting. They count though the relay itself is still empty.
+func (r roster) lowerEras(now time.Duration, own eras, groups int) eras {
+	for _, m := range r {
+		for group, seen := range m.report.Eras {
+			if group < groups && !m.lost(now) {
+				own.lower(group, seen)
+			}
+		}
+	}
+	return own
+}
+
+// warnOfUnfinishedOverride needs the groups' status.
+func (m *merger) warnOfUnfinishedOverride(relay *report.Relay) {
+	for number, seen := range relay.GetEras() {
+		if number < len(m.status.Groups) && seen != 0 && uint64(seen) <= row.Version(m.status.Groups[number].Version).Era() {
+			m.warn(overrideUnfinished, relay.Sender.GetName(),
+				"it or one of its hosts has yet to follow the last override, and may have more rows to save: wait before you salvage or delete any")
+			return
+		}
+	}
+}
+
+// groupsOf bounds the groups of some copies, so that no host can make its relay's report grow.
+func groupsOf(copies []replica.CopyStatus) (groups int) {
+	for _, held := range copies {
+		groups = max(groups, held.Group+1)
+	}
+	return groups
+}
