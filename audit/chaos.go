@@ -164,6 +164,19 @@ func isolate(roles ...string) mischief {
 	}
 }
 
+// breakConnections has the network reset all of a node's connections, or some of them at any point.
+func breakConnections(roles ...string) mischief {
+	return func(r *run, random *rand.Rand) {
+		n := pick(random, r.find(anySite, roles...))
+		others := pick(random, [][]*node{without(r.find(anySite), n), without(r.find(n.site), n), r.abroad(n.site)})
+		if random.IntN(4) == 0 {
+			hold(moments(random, 12), r.reset(one(n), others))
+		} else {
+			hold(between(random, 4, 15), r.resetSome(one(n), others, 2+random.IntN(30)))
+		}
+	}
+}
+
 func loseAcknowledgements(r *run, random *rand.Rand) {
 	hold(between(random, 1, 6), r.mute(pick(random, r.origins())))
 }

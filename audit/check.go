@@ -22,6 +22,7 @@ var promises = map[string]string{
 	"fresh":      "P7",
 	"readyz":     "P8",
 	"budget":     "P5",
+	"pace":       "P5",
 	"order":      "P12 P16 P17",
 	"retry":      "P12",
 	"fencing":    "P13",
@@ -49,9 +50,11 @@ type verdict struct {
 	facts  [][]fact  // By row, in order of version.
 
 	acknowledged, checked int
+	excused               int // Lookups that lacked rows which steady hosts refused for a moment.
 	stalest               time.Duration
 	fullest               float64
 	fullestLink           string
+	furthestAhead         time.Duration
 }
 
 func check(r *Record) *verdict {
@@ -66,6 +69,7 @@ func check(r *Record) *verdict {
 	v.checkCounts()
 	v.checkRescues()
 	v.checkBudgets()
+	v.checkPaces()
 	v.checkFailover()
 	v.checkCalms()
 	for _, w := range r.Waits {
@@ -100,6 +104,12 @@ func (v *verdict) print(w io.Writer) (status int) {
 		v.acknowledged, len(v.Repeats), count(v.Batches, func(b *Batch) bool { return b.Fenced }), v.checked, len(v.Answers))
 	fmt.Fprintf(w, "stalest %s of %v; fullest window %.1f%% (%s); the Reader failed %d of %d lookups%s; the audit ran at worst %s late\n",
 		seconds(v.stalest), v.Bound, 100*v.fullest, v.fullestLink, len(v.Failures), v.Lookups, v.outages(), seconds(v.Lateness))
+	if len(v.Paces) > 0 {
+		fmt.Fprintf(w, "the link ran at most %s ahead of its pace, of %v\n", seconds(v.furthestAhead), mostAhead)
+	}
+	if v.excused > 0 {
+		fmt.Fprintf(w, "%d lookups lacked rows that their hosts refused between two sweeps\n", v.excused)
+	}
 	for _, checker := range slices.Sorted(maps.Keys(v.counts)) {
 		if slices.Contains(strings.Split(known, ","), checker) {
 			fmt.Fprintf(w, "known: %s (%s), %d times\n", checker, promises[checker], v.counts[checker])
@@ -230,6 +240,51 @@ func (v *verdict) checkBudgets() {
 	}
 }
 
+const (
+	// catchUp is how much faster than its share a sender may go, to make up for lost time.
+	catchUp = 1.03
+	// mostAhead is for the 40 ms of its share that a sender may spend at once, and as much again twice for a turn and a socket's queue.
+	mostAhead = 120 * time.Millisecond
+)
+
+// checkPaces finds a part of a link that two senders spend at once. That may last for under a second, which
+// a window of 10 s hides unless it is full from end to end. Like checkBudgets, it never overstates.
+func (v *verdict) checkPaces() {
+	for _, pace := range v.Paces {
+		samples := slices.DeleteFunc(slices.Clone(v.Samples), func(s Sample) bool { return s.From < pace.From || s.To > pace.To })
+		// spent returns how long the link's budget takes to pay for what all senders sent, and for the most that one did.
+		spent := func(first, last Sample) (all, most time.Duration) {
+			for i, s := range v.Senders[:len(first.Bytes)] {
+				if s.From == pace.Source && s.To == pace.Target {
+					took := time.Duration(float64(last.Bytes[i]-first.Bytes[i]) * 8 / float64(pace.Bits) * float64(time.Second))
+					all, most = all+took, max(most, took)
+				}
+			}
+			return all, most
+		}
+		subleased, worst, worstSpan := false, time.Duration(0), Span{}
+		for i, first := range samples {
+			for _, last := range samples[i+1:] {
+				length := last.To - first.From
+				if length > 2*time.Second {
+					break
+				}
+				all, most := spent(first, last)
+				subleased = subleased || length > time.Second && most > length*7/10
+				if ahead := all - time.Duration(catchUp*float64(length)); ahead > worst {
+					worst, worstSpan = ahead, Span{first.From, last.To}
+				}
+			}
+		}
+		if v.furthestAhead = max(v.furthestAhead, worst); worst > mostAhead {
+			v.breach("pace", "from %s to %s, %s>%s ran %s ahead of its budget", seconds(worstSpan.From), seconds(worstSpan.To), pace.Source, pace.Target, seconds(worst))
+		}
+		if !subleased {
+			v.breach("not-tested", "no sender spent a sublease on %s>%s", pace.Source, pace.Target)
+		}
+	}
+}
+
 // checkFailover finds rows that the Reader did not get, though some host had been answering for their partition all along.
 // If that goes for all the rows that it lacked, the lookup need not have failed.
 func (v *verdict) checkFailover() {
@@ -263,16 +318,35 @@ func (v *verdict) checkFailover() {
 		return false
 	}
 	// A host can refuse for a moment between two sweeps. So one that refused the Reader counts only if such failures go on.
-	streaks := map[string]Span{}
+	streaks, denied := map[string]Span{}, map[[2]int]Span{}
+	// briefly says whether the host itself denied that very partition in this lookup, and had not been doing so for long.
+	briefly := func(f Failure, host, p int) bool {
+		if !f.denied(v.Hosts[host].Name, p) {
+			return false
+		}
+		streak, ongoing := denied[[2]int{host, p}]
+		if !ongoing || f.Sent > streak.To+500*time.Millisecond {
+			streak.From = f.Sent
+		}
+		denied[[2]int{host, p}] = Span{streak.From, f.Got}
+		return f.Sent < streak.From+gap
+	}
 	for _, f := range v.Failures {
-		var offers []string
+		var offers, undenied []string
 		refusedToo := false
 		for _, p := range f.Partitions {
+			offered := false
 			for host, h := range v.Hosts {
-				if h.Region == f.Region && steady(host, p, f.Sent-before, f.Got+after) {
-					offers = append(offers, fmt.Sprintf("%d at %s", p, h.Name))
+				if h.Region != f.Region || !steady(host, p, f.Sent-before, f.Got+after) {
+					continue
+				}
+				offer := fmt.Sprintf("%d at %s", p, h.Name)
+				if !offered {
+					offered, offers = true, append(offers, offer)
 					refusedToo = refusedToo || strings.Contains(f.Err, "host "+h.Name+" is not ready")
-					break
+				}
+				if !briefly(f, host, p) {
+					undenied = append(undenied, offer)
 				}
 			}
 		}
@@ -286,10 +360,20 @@ func (v *verdict) checkFailover() {
 				continue
 			}
 			v.breach("failover", "the Reader failed at %s, though each partition had been served for %v, and went on being so %v: %.400s", seconds(f.Sent), before, offers, why)
+		} else if len(undenied) > 0 {
+			v.breach("partial", "the Reader left out rows at %s that it could have had %v: %.400s", seconds(f.Sent), undenied, why)
 		} else if len(offers) > 0 {
-			v.breach("partial", "the Reader left out rows at %s that it could have had %v: %.120s", seconds(f.Sent), offers, why)
+			v.excused++
 		}
 	}
+}
+
+// denied says whether a host refused a partition during the lookup. Of a Python Reader's refusals there is only the text, which names one.
+func (f Failure) denied(host string, p int) bool {
+	if f.Denials == nil {
+		return strings.Contains(f.Err, fmt.Sprintf("host %s is not ready: partition %d ", host, p))
+	}
+	return slices.ContainsFunc(f.Denials, func(d Denial) bool { return d.Host == host && slices.Contains(d.Partitions, p) })
 }
 
 func (v *verdict) checkCalms() {

@@ -148,7 +148,16 @@ func (v *verdict) explain(a Answer, s Seen) {
 	if overridden { // Only a later loss can take it.
 		unsure = slices.ContainsFunc(v.Losses, func(loss Span) bool { return loss.To > a.Got })
 	}
-	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, w.Sent, a.Got, unsure})
+	sent := w.Sent
+	if overridden && !w.acked {
+		// A rounded row may be sent the same bytes twice. The override may have raised the write that is known, and not this one.
+		for _, f := range v.facts[s.Row][:i] {
+			if f.Hash == s.Hash && f.Version/era < s.Version/era {
+				sent = min(w.Sent, f.sent)
+			}
+		}
+	}
+	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
 }
 
 // rewritten says whether a value may have been written again after a fact, as happens in rounded tables.

@@ -38,6 +38,7 @@ type layout struct {
 	budget          int // Bits a second on each link.
 	egress          int
 	lopsided        bool // The links back to the origin have a twelfth of the budget.
+	narrow          bool // The links between regions have a quarter of the budget.
 	layer           int  // The most weights in a dense layer.
 	load            int  // In percent.
 	target, bound   time.Duration
@@ -264,7 +265,11 @@ func (r *run) configuration() string {
 			if to == l.unlisted {
 				continue
 			}
-			fmt.Fprintf(&b, "  - {from: %s, to: %s, budget: %dkbps}\n", sites[from], sites[to], l.budget/1000)
+			budget := l.budget
+			if from > 0 && l.narrow {
+				budget /= 4
+			}
+			fmt.Fprintf(&b, "  - {from: %s, to: %s, budget: %dkbps}\n", sites[from], sites[to], budget/1000)
 			if from == 0 && l.lopsided {
 				fmt.Fprintf(&b, "  - {from: %s, to: %s, budget: %dkbps}\n", sites[to], sites[from], l.budget/12000)
 			}

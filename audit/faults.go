@@ -109,6 +109,19 @@ func (r *run) cutOneWay(from, to []*node) (end func()) {
 	return r.ending("one-way cut", from, r.net.drop(path(from, to)))
 }
 
+// reset ends the connections between two sets of nodes, and refuses new ones.
+func (r *run) reset(a, b []*node) (end func()) {
+	r.fault("reset", a, "<>", b)
+	return r.ending("reset", a, r.net.reject(path(a, b)), r.net.reject(path(b, a)))
+}
+
+// resetSome ends connections in mid-stream, at a few in a thousand of their packets.
+func (r *run) resetSome(a, b []*node, inThousand int) (end func()) {
+	r.fault("some-resets", a, "<>", b, inThousand)
+	chance := fmt.Sprintf(" numgen random mod 1000 < %d", inThousand)
+	return r.ending("some resets", a, r.net.reject(path(a, b)+chance), r.net.reject(path(b, a)+chance))
+}
+
 // anyCut is a cut in both directions, or in either.
 func (r *run) anyCut(random *rand.Rand, a, b []*node) (end func()) {
 	switch random.IntN(4) {

@@ -85,12 +85,17 @@ func device(ip string) string { return "v" + ip }
 
 // drop drops the packets between nodes that match, until undone.
 func (n *network) drop(match string) (undo func()) {
-	return n.rule(`links iifname != "wan" ` + match)
+	return n.rule(`links iifname != "wan" ` + match + " drop")
+}
+
+// reject answers the packets between nodes that match with a reset, until undone.
+func (n *network) reject(match string) (undo func()) {
+	return n.rule(`links iifname != "wan" ` + match + " meta l4proto tcp reject with tcp reset")
 }
 
 // dropToClients drops what a node sends to the clients, until undone.
 func (n *network) dropToClients(ip string) (undo func()) {
-	return n.rule(fmt.Sprintf("faults ip saddr %s ip daddr %s", ip, gateway))
+	return n.rule(fmt.Sprintf("faults ip saddr %s ip daddr %s drop", ip, gateway))
 }
 
 func (n *network) rule(text string) (undo func()) {
@@ -111,7 +116,7 @@ func (n *network) rule(text string) (undo func()) {
 func (n *network) install() {
 	script := "flush chain ip audit faults\nflush chain ip audit links\n"
 	for _, text := range n.rules {
-		script += "add rule ip audit " + text + " drop\n"
+		script += "add rule ip audit " + text + "\n"
 	}
 	nft(script)
 }

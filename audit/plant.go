@@ -113,17 +113,25 @@ var plants = []plant{
 			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100
 		}
 	}},
+	{"pace", "a link that carries a third more than its budget for half a second", func(r *Record, t *verdict) {
+		r.Paces = append(r.Paces, Budget{Span{r.Settled + time.Hour, never}, r.Senders[0].From, r.Senders[0].To, 12_000})
+		for i := range 2 {
+			at, bytes := r.Settled+time.Hour+time.Duration(i)*500*time.Millisecond, slices.Clone(r.Samples[len(r.Samples)-1].Bytes)
+			bytes[0] += int64(i) * 1000
+			r.Samples = append(r.Samples, Sample{Span{at, at}, bytes})
+		}
+	}},
 	{"failover", "a Reader that fails beside a good host", func(r *Record, t *verdict) {
 		for at := 10 * time.Second; at < r.Settled; at += time.Second {
-			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted"})
+			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted", nil})
 		}
 	}},
-	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *verdict) {
-		for host := range r.Hosts {
-			r.Refusals = append(r.Refusals, Refusal{host, 1, r.Settled - 10*time.Second, true})
-		}
-		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, r.Settled - 10*time.Second, r.Settled - 10*time.Second, []int{0, 1}, "planted"})
+	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *verdict) { leaveOut(r, 0, nil) }},
+	{"partial", "the same, where each host denied only another partition", func(r *Record, t *verdict) { leaveOut(r, 0, denyAll(r, 1)) }},
+	{"partial", "the same, where all hosts but one denied that partition", func(r *Record, t *verdict) {
+		leaveOut(r, 0, slices.Delete(denyAll(r, 0, 1), aHost, aHost+1))
 	}},
+	{"partial", "hosts that for 2 s deny a Reader what they give to others", func(r *Record, t *verdict) { leaveOut(r, 2*time.Second, denyAll(r, 0, 1)) }},
 	{"outage", "a failed lookup in a calm", func(r *Record, t *verdict) {
 		r.Calms = append(r.Calms, Calm{Span: Span{0, never}, Region: sites[1]})
 		r.Failures = append(r.Failures, Failure{Region: sites[1], Sent: 1, Got: 2})
@@ -150,6 +158,24 @@ func plantAll(r *Record) (status int) {
 		fmt.Printf("planted: %-10s %s %s\n", p.checker, outcome, p.what)
 	}
 	return status
+}
+
+// leaveOut has a Reader lack partitions 0 and 1 for some time, in which the sweeps were refused only the second.
+func leaveOut(r *Record, length time.Duration, denials []Denial) {
+	from := r.Settled - 10*time.Second
+	for host := range r.Hosts {
+		r.Refusals = append(r.Refusals, Refusal{host, 1, from, true})
+	}
+	for at := from; at <= from+length; at += 50 * time.Millisecond {
+		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0, 1}, "planted", denials})
+	}
+}
+
+func denyAll(r *Record, denied ...int) (denials []Denial) {
+	for _, h := range r.Hosts {
+		denials = append(denials, Denial{h.Name, denied})
+	}
+	return denials
 }
 
 func found(s Seen) bool { return s.Hash != 0 }

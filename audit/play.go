@@ -149,6 +149,8 @@ func (r *run) setBudget(bits, egress int) {
 			for _, target := range sites[:r.layout.regions+1] {
 				if target == sites[0] && r.layout.lopsided {
 					record.Budgets = append(record.Budgets, Budget{Span{from, never}, source, target, bits / 12})
+				} else if source != target && source != sites[0] && target != sites[0] && r.layout.narrow {
+					record.Budgets = append(record.Budgets, Budget{Span{from, never}, source, target, bits / 4})
 				} else if source != target {
 					record.Budgets = append(record.Budgets, Budget{Span{from, never}, source, target, bits})
 				}
@@ -173,7 +175,7 @@ func (r *run) changeBudget(bits, egress int) {
 			return "no status"
 		}
 		for _, link := range s.Links {
-			if !slices.Contains([]int{bits, bits / 12, egress}, int(link.BudgetBitsPerSecond)) {
+			if !slices.Contains([]int{bits, bits / 12, egress}, int(link.BudgetBitsPerSecond)) && !(r.layout.narrow && int(link.BudgetBitsPerSecond) == bits/4) {
 				return link.String()
 			}
 		}

@@ -201,7 +201,7 @@ func (r *run) pythonReader(site int, patience time.Duration) (lookUp func(table 
 			record.Answers = append(record.Answers, a)
 			if outcome.Err != "" || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], a.Sent, a.Got, slices.Compact(missing), "in Python: " + outcome.Err})
+				record.Failures = append(record.Failures, Failure{sites[site], a.Sent, a.Got, slices.Compact(missing), "in Python: " + outcome.Err, nil})
 			}
 		})
 	}

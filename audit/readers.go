@@ -290,11 +290,45 @@ func (r *run) rank(ctx context.Context, site int, lookUp func(table int, rows []
 	}
 }
 
+// denials collects what hosts refuse during one lookup. It is in that lookup's context.
+type denials struct {
+	mu   sync.Mutex
+	list []Denial
+}
+
+type denialsKey struct{}
+
+func (d *denials) all() []Denial {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.list)
+}
+
+// overhear notes a host's refusal as it arrives, so that the record need not take the Reader's word for it.
+func overhear(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if heard, ok := ctx.Value(denialsKey{}).(*denials); ok {
+		if refusal := notReady(err); refusal != nil {
+			denial := Denial{Host: refusal.Host}
+			for p := range partitions {
+				if !slices.Contains(refusal.ReadyPartitions, uint32(p)) || p == int(refusal.Partition) {
+					denial.Partitions = append(denial.Partitions, p)
+				}
+			}
+			heard.mu.Lock()
+			defer heard.mu.Unlock()
+			heard.list = append(heard.list, denial)
+		}
+	}
+	return err
+}
+
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
 func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
-	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader")))
+	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(overhear)))
 	return func(table int, rows []int32) {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		var heard denials
+		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), patience)
 		sent := r.now()
 		result, err := reader.Lookup(ctx, r.model.tables[table].name, r.model.ids(rows))
 		got := r.now()
@@ -323,7 +357,7 @@ func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int,
 			}
 			if err != nil || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err)})
+				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err), heard.all()})
 			}
 		})
 	}

@@ -35,6 +35,7 @@ type Record struct {
 	Senders []Sender
 	Samples []Sample
 	Budgets []Budget
+	Paces   []Budget // Times in which a link loses no packet, so that its senders' pace shows on the wire.
 
 	Losses    []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
 	Overrides []moment // When each `freshet override` returned.
@@ -142,6 +143,13 @@ type Failure struct {
 	Sent, Got  moment
 	Partitions []int
 	Err        string
+	Denials    []Denial // The refusals that the Reader was given during the lookup.
+}
+
+// A Denial is a host's own word, to a Reader, that it could not answer for some partitions.
+type Denial struct {
+	Host       string
+	Partitions []int
 }
 
 // A Count is a whole scan of the ballast, more than a bound after its last change.

@@ -478,16 +478,22 @@ func restoreCatalog(r *run) {
 	hold(r.layout.bound+8*second, r.cut(r.find(site), r.abroad(site)))
 }
 
-// extraTableIsServed publishes a row of the extra table, which every host must then serve.
+// extraTableIsServed publishes a row of the extra table in each partition. Every host must then serve all those of its shard.
 func (r *run) extraTableIsServed() {
 	value := client.Encode(nil, client.FP32, slices.Repeat([]float32{7}, r.layout.extraTable))
+	extra, ids := table{name: "extra", format: "fp32", dimension: r.layout.extraTable}, make([]uint64, partitions)
+	for id := uint64(7); slices.Contains(ids, 0); id++ {
+		if p := extra.partition(id); ids[p] == 0 {
+			ids[p] = id
+		}
+	}
 	r.await("the table takes its new shape", "P40", 30*second, func() string {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*second)
 		defer cancel()
 		p, err := client.NewPublisher(ctx, addresses(r.origins()), "extra", r.as("trainer"))
 		if err == nil {
 			defer p.Close()
-			_, err = p.Publish(ctx, client.Batch{Table: "extra", IDs: []uint64{7}, Values: value})
+			_, err = p.Publish(ctx, client.Batch{Table: "extra", IDs: ids, Values: slices.Repeat(value, len(ids))})
 		}
 		if err != nil {
 			return err.Error()
@@ -496,12 +502,16 @@ func (r *run) extraTableIsServed() {
 	})
 	r.await("every host serves the table in its new shape", "P40", r.layout.bound, func() string {
 		for _, n := range slices.DeleteFunc(r.find(anySite), func(n *node) bool { return !n.serves() }) {
+			var held []uint64
+			for _, p := range n.shard.partitions() {
+				held = append(held, ids[p])
+			}
 			conn := r.dial(n, "reader", "host")
 			ctx, cancel := context.WithTimeout(context.Background(), 2*second)
-			response, err := freshetv1.NewLookupServiceClient(conn).Lookup(ctx, &freshetv1.LookupRequest{Table: "extra", Ids: []uint64{7}})
+			response, err := freshetv1.NewLookupServiceClient(conn).Lookup(ctx, &freshetv1.LookupRequest{Table: "extra", Ids: held})
 			cancel()
 			conn.Close()
-			if !slices.Equal(response.GetValues(), value) {
+			if !slices.Equal(response.GetValues(), slices.Repeat(value, len(held))) {
 				return fmt.Sprintf("%s answered %v, %v", n, response, err)
 			}
 		}

@@ -82,6 +82,11 @@ var scenarios = []scenario{
 			[]mischief{isolate("origin"), loseAcknowledgements, sicken("origin")})
 	}},
 	{name: "sublease", about: "relays of a full mesh lose sight of each other and of their links, and must keep the budgets", layout: with(mesh, threeRegions, heavy), play: sublease},
+	{name: "take-back", about: "a relay takes back what it has subleased of a full link, again and again, and the budget must hold", layout: with(mesh, small, twoServingRelays, threeOrigins, longBound, narrow), play: takeBack},
+	{name: "resets", about: "the network resets connections in mid-stream, while nodes come back on bad folders", layout: with(either, small), play: func(r *run) {
+		r.chaos(length, 2, []mischief{breakConnections("origin")}, []mischief{breakConnections("relay")}, []mischief{breakConnections("relay", "host")},
+			[]mischief{badFolder("relay", "host"), restart("origin")})
+	}},
 	{name: "islands", about: "parts of the cluster are cut off past the bound, some with a deposed leader, and restart meanwhile", layout: with(either, shortBound), play: func(r *run) {
 		r.chaos(length, 6, []mischief{island}, []mischief{restart("host", "relay"), freeze("origin", "relay", "host")})
 	}},
@@ -193,6 +198,11 @@ func shortBound(l *layout) {
 }
 func lopsided(l *layout) { l.lopsided, l.budget, l.egress, l.load = true, 1_200_000, 0, 200 }
 
+// narrow keeps a link between regions full, at a budget of which the senders set little aside.
+func narrow(l *layout) {
+	l.narrow, l.regions, l.hosts, l.budget, l.load, l.memory, l.feeds = true, 2, 0, 4_000_000, 250, "", "coding: raw"
+}
+
 func thin(l *layout) {
 	l.regions, l.shards, l.relays, l.hosts, l.dedicated = 2, 3, 2, 0, false
 	l.budget, l.egress, l.load, l.target, l.bound = 100_000, 0, 6, 40*second, 60*second
@@ -246,6 +256,21 @@ func sublease(r *run) {
 		[]mischief{cutSiblings, splitRelays, splitRelays, isolate("relay")},
 		[]mischief{restart("relay"), freeze("relay"), sicken("relay"), restart("origin"), freeze("origin")},
 		[]mischief{cutLink, cutRelayLink, badLink})
+}
+
+// takeBack has all of a region's rows come over one narrow link. Each relay in turn loses its connections over it for a moment.
+// It then feeds nothing there, so it subleases its part to its sibling, and it needs that part back as soon as it is dialled again.
+func takeBack(r *run) {
+	from, to := r.find(1, "relay"), r.find(2, "relay")
+	defer r.cut(r.origins(), to)()
+	time.Sleep(15 * second)
+	since := r.now()
+	for i := range 8 {
+		hold(between(r.random, 0.8, 2), r.reset(one(from[i%2]), to))
+		time.Sleep(7 * second)
+	}
+	pace := Budget{Span{since, r.now()}, sites[1], sites[2], r.layout.budget / 4}
+	r.update(func(record *Record) { record.Paces = append(record.Paces, pace) })
 }
 
 func strainLinks(r *run) {

@@ -1,0 +1,71 @@
+//go:build linux
+
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+// These records are made by hand. Each has a history that is allowed, and beside it the nearest ones that are not.
+
+func TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder(t *testing.T) {
+	const value, other = 3, 5
+	write := func(at moment, hash, version uint64) *Batch {
+		return &Batch{Writer: at.String(), Rows: []int32{0}, Hashes: []uint64{hash}, Versions: []uint64{version}, Sent: at, Done: at + second}
+	}
+	loaded, deleted := write(second, value, 10), write(22*second, 0, 20)
+	for _, c := range []struct {
+		name    string
+		batches []*Batch
+		raised  uint64 // What the origin has after the override, and before it answers "not found".
+		allowed bool
+	}{
+		{"the same bytes were sent again, with no answer", []*Batch{loaded, deleted, write(26*second, value, 0)}, value, true},
+		{"the same bytes were acknowledged again", []*Batch{loaded, deleted, write(26*second, value, 30)}, value, false},
+		{"they were acknowledged, and then sent with no answer", []*Batch{loaded, deleted, write(24*second, value, 30), write(26*second, value, 0)}, value, false},
+		{"they were sent after the override", []*Batch{loaded, deleted, write(45*second, value, 0)}, value, false},
+		{"other bytes were sent, and the origin has those", []*Batch{loaded, deleted, write(26*second, other, 0)}, other, false},
+		{"the delete was not lost", []*Batch{loaded, write(10*second, 0, 20), write(26*second, value, 0)}, value, false},
+		{"nothing was deleted", []*Batch{loaded, write(26*second, value, 0)}, value, false},
+	} {
+		r := &Record{Tables: []Table{{"stepped", true}}, Rows: []Row{{}}, Hosts: []Host{{}}, Batches: c.batches,
+			Losses: []Span{{20 * second, 30 * second}}, Overrides: []moment{40 * second}}
+		answer(r, origin, 50*second, Seen{0, era + 100, c.raised})
+		answer(r, origin, 60*second, Seen{0, era + 200, 0})
+		if v := check(r); (v.counts["absent"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["absent"])
+		}
+	}
+}
+
+func TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment(t *testing.T) {
+	both := []Denial{{"a", []int{0, 1}}, {"b", []int{0, 1}}}
+	for _, c := range []struct {
+		name    string
+		length  time.Duration
+		denials []Denial
+		text    string
+		allowed bool
+	}{
+		{"both refused it", 400 * time.Millisecond, both, "", true},
+		{"both named it to Python", 0, nil, "host a is not ready: partition 0 may be 30s stale; host b is not ready: partition 0 may be 30s stale", true},
+		{"both refused it for 2 s", 2 * second, both, "", false},
+		{"neither refused", 0, nil, "context deadline exceeded", false},
+		{"one was not asked", 0, both[:1], "", false},
+		{"both refused only the other partition", 0, []Denial{{"a", []int{1}}, {"b", []int{1}}}, "", false},
+		{"both named the other to Python", 0, nil, "host a is not ready: partition 1 may be 30s stale; host b is not ready: partition 1 may be 30s stale", false},
+		{"their answers expired", 0, nil, "host a is not ready: its answer took so long; host b is not ready: its answer took so long", false},
+	} {
+		r := &Record{Hosts: []Host{{}, {Name: "a", Region: "asia"}, {Name: "b", Region: "asia"}}}
+		for at := moment(0); at < time.Minute; at += 700 * time.Millisecond { // Both serve partition 0, and neither serves 1.
+			r.Answers = append(r.Answers, Answer{Host: 1, Sent: at, Got: at}, Answer{Host: 2, Sent: at, Got: at})
+		}
+		for at := 30 * second; at <= 30*second+c.length; at += 50 * time.Millisecond {
+			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, c.text, c.denials})
+		}
+		if v := check(r); (v.counts["partial"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["partial"])
+		}
+	}
+}
