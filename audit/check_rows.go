@@ -149,10 +149,10 @@ func (v *verdict) explain(a Answer, s Seen) {
 		unsure = slices.ContainsFunc(v.Losses, func(loss Span) bool { return loss.To > a.Got })
 	}
 	sent := w.Sent
-	if overridden && !w.acked {
-		// A rounded row may be sent the same bytes twice. The override may have raised the write that is known, and not this one.
+	if overridden && (!w.acked || v.mayBeLost(w.Sent, w.Done)) {
+		// A rounded row may be sent the same bytes twice. The override may have raised the last such write that was safe, and not this one.
 		for _, f := range v.facts[s.Row][:i] {
-			if f.Hash == s.Hash && f.Version/era < s.Version/era {
+			if f.Hash == s.Hash && f.Version/era < s.Version/era && !f.unsure {
 				sent = min(w.Sent, f.sent)
 			}
 		}
@@ -206,30 +206,14 @@ func (v *verdict) checkAbsence(a Answer, s Seen) {
 		if f.unsure {
 			continue
 		}
-		written := v.firstWritten(f)
 		mayHaveDeleted := func(w write) bool {
-			return w.hash == 0 && (!w.acked || v.mayBeLost(w.Sent, w.Done) && w.Done >= written) && w.Sent <= a.Got && w.fencedAt >= f.sent
+			return w.hash == 0 && (!w.acked || v.mayBeLost(w.Sent, w.Done) && w.Done >= f.sent) && w.Sent <= a.Got && w.fencedAt >= f.sent
 		}
 		if !slices.ContainsFunc(v.writes[s.Row], mayHaveDeleted) {
 			v.breach("absent", "%s answered %v for %s at %s, but it was then %v, known since %s", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got), f.Seen, seconds(f.known))
 		}
 		return
 	}
-}
-
-// firstWritten is a fact's sent, unless no publish was acknowledged with its version. An override may then have given that
-// to a backup's value, though a later write that was lost, or never landed, had the same bytes.
-func (v *verdict) firstWritten(f fact) moment {
-	first := f.sent
-	for _, w := range v.writes[f.Row] {
-		if w.acked && w.version == f.Version {
-			return f.sent
-		}
-		if w.acked && w.hash == f.Hash && w.version/era < f.Version/era {
-			first = min(first, w.Sent)
-		}
-	}
-	return first
 }
 
 // superseded returns the first change to be known that an answer lacks.

@@ -22,8 +22,9 @@ func TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder(t *testing.T) {
 		allowed bool
 	}{
 		{"the same bytes were sent again, with no answer", []*Batch{loaded, deleted, write(26*second, value, 0)}, value, true},
-		{"the same bytes were acknowledged again", []*Batch{loaded, deleted, write(26*second, value, 30)}, value, false},
-		{"they were acknowledged, and then sent with no answer", []*Batch{loaded, deleted, write(24*second, value, 30), write(26*second, value, 0)}, value, false},
+		{"they were acknowledged again, and lost with the delete", []*Batch{loaded, deleted, write(26*second, value, 30)}, value, true},
+		{"they were acknowledged again, and not lost", []*Batch{loaded, deleted, write(32*second, value, 30)}, value, false},
+		{"they were that, and then sent with no answer", []*Batch{loaded, deleted, write(32*second, value, 30), write(36*second, value, 0)}, value, false},
 		{"they were sent after the override", []*Batch{loaded, deleted, write(45*second, value, 0)}, value, false},
 		{"other bytes were sent, and the origin has those", []*Batch{loaded, deleted, write(26*second, other, 0)}, other, false},
 		{"the delete was not lost", []*Batch{loaded, write(10*second, 0, 20), write(26*second, value, 0)}, value, false},

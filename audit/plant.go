@@ -100,9 +100,8 @@ var plants = []plant{
 		b.Versions = []uint64{1}
 	}},
 	{"fencing", "a replaced writer's value that is served", func(r *Record, t *verdict) {
-		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool {
-			return b.Fenced && b.Writer == "by-hand" && b.Hashes[0] != 0 && !t.rounded(b.Rows[0])
-		})]
+		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool { return b.Fenced && b.Writer == "by-hand" })]
+		b.Rows[0], b.Hashes[0] = hotRow(t), 1 // On a slow machine there may be no such batch of the exact table.
 		answer(r, aHost, b.Done, Seen{b.Rows[0], 1, b.Hashes[0]})
 	}},
 	{"scan", "a scan with a row twice", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},

@@ -49,7 +49,6 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestASalvagedRowIsJudgedFromTheFork` | One doubtful case is now decided, and a harder one has its name. | The ledger remembers which rows a publish left alone. |
 | The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
 | `TestADeleteThatOnlyARegionHasOutlivesARestore`, and the audit's imports of a salvage | They run `freshet redelete` after the import. The test also requires that the import alone deleted nothing, and `restore-import` now checks deletes too. The checker `revived` is unchanged. **Not yet checked.** | That is [the documented procedure](bug-lost-delete-is-not-made-again.md) now. |
-| The audit's checker `absent` | It already let a lost delete come back over a value that was written before it. A value that an override has stamped again now counts as written at the first acknowledged write of those bytes, and not at the last write that was sent. **Not yet checked.** | `restore-aside --seed 695245`: the backup's value was taken for a later publish of the same bytes that never landed, so making the delete again looked wrong. `revived` requires that delete. |
 | The merge in package `group`'s simulation of rescues | Like an origin node, it now heeds where a folder's rows came from, and removes the guess from a log that the group has. Its checks of rows are unchanged. **Not yet checked.** | [A log without its checkpoint](bug-log-of-a-damaged-member.md) is now set aside. |
 | The other mutants | They patch the new text. | Each plants the same bug. |
 
@@ -60,5 +59,5 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 | test | what was wrong | what it is now | what shows that it still catches a breach |
 |---|---|---|---|
 | The checker `partial` | It took a host for steady if it answered every sweep. Those are 0.7 s apart, and near the bound a host refuses a partition for less than that. | The audit overhears the refusals that the Go `Reader` is given. A missing partition is excused only if every steady host refused that partition in that lookup, and for at most 1.5 s in a row. For Python only the partition that a refusal's text names is excused. An answer that expired excuses nothing. | Three new entries in `planted`, and six cases of `TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment`. It still failed `tombstones` 412012, on the `Reader`'s own faults. |
-| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that was never acknowledged. So a lost delete that was rightly merged seemed older than the row. | Such a row is dated from the last write of those bytes that was acknowledged or seen. Nothing changes for a write that was acknowledged, or sent after the override. | Six cases of `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder`. Its first case is the history of `override` 88210, made by hand from its description, which the old checker fails. |
+| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed older than the row, as in the records of `restore-aside` and `override-ahead` with seed 695245. | If that write was never acknowledged, or may have been lost, the row is dated from the last write of those bytes that was safe. Nothing changes for a write that was sent after the override. A first replacement went by the earliest such write, which excused too much. | Six cases of `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder`, of which the first replacement missed three. |
 | The scenario `restore-catalog` | It asked every host for row 7 of the new table. Where the plain hosts have two shards, half of them do not hold it. | It publishes a row in each partition, and every host must serve all those of its shard. | It asks each host for six or twelve rows, where it asked for one, within the same time. |
