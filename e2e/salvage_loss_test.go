@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -375,6 +376,40 @@ func TestASalvageBringsBackDenseLayersThatShareAFile(t *testing.T) {
 	for name, want := range trainer.model() {
 		if !bytes.Equal(got[name].value, want.value) {
 			t.Errorf("%v was not brought back", name)
+		}
+	}
+}
+
+// This is docs/recovery.md's "The origin is empty". A host's folder is once behind the export, and once ahead of it.
+func TestASalvageTakesTheNewerOfAnExportsRowAndARegions(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids, host := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Hosts[0]
+	c.publishUsers(trainer, 1, ids, nil)
+	c.awaitEqual(trainer)
+	behind := c.moveAway(host)[host]
+	c.startAll(host)
+	c.publishUsers(trainer, 2, slices.Concat(ids[:20], hundredUsers(1000)), ids[20:40])
+	exported := t.TempDir()
+	c.mustCommand("export", exported, "--file-size", "100B")
+	atExport := c.model()
+	c.publishUsers(trainer, 3, slices.Concat(ids[10:30], hundredUsers(2000)), ids[40:60])
+	c.awaitEqual(trainer)
+	atEnd := c.model()
+	c.stopAll(host)
+
+	for folder, want := range map[string]model{behind: atExport, host.Data: atEnd} {
+		rescued := t.TempDir()
+		if output, err := c.salvage(rescued, exported, folder); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		c.restartOn(nil, c.Origins...)
+		c.await(func() error {
+			_, err := c.command("init", "--abandon-regions")
+			return err
+		})
+		c.mustCommand("import", rescued)
+		if got := c.model(); !maps.EqualFunc(got, want, func(a, b state) bool { return string(a.value) == string(b.value) }) {
+			t.Errorf("with %s the new cluster has %d rows, which are not the %d that were newest", folder, len(got), len(want))
 		}
 	}
 }

@@ -271,6 +271,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lookup that waits until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
 - [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
+- [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)

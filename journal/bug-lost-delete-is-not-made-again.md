@@ -3,6 +3,7 @@
 **How it showed.** A row was deleted after the backup, and a region had that delete. After the restore, the override and the import, the row was back with the backup's value, on the origin and on every host.
 
 **Found by.** The audit, in `restore-aside`. One region still had the row's last value, and another had its delete. The salvage of both left the row out, so the origin kept an older value than either.
+A tester of the operator's tools found the same of a returning disk whose rows were in doubt: the salvage of its folders dropped 283 acknowledged deletes.
 
 **Cause.** A salvage had no tombstones, and importing one deletes nothing. That rule is the fix for [bug 14](bug-14-importing-a-salvage.md), in which an import deleted 19,233 of 20,000 rows. Rows are not signed, and a wrong delete cannot be seen afterwards.
 
@@ -18,4 +19,4 @@ Where the origin cannot tell that it had the row at the fork, the row stays even
 **Cost.** One more step and command. A salvage has a file for each table and partition, of 16 bytes for each tombstone, which earlier releases ignore. Importing a salvage lists the origin's ids if its copies have dropped tombstones.
 `ListRequest` has a field that lets it do so before the override, so upgrade the origin before the command.
 
-**Left.** In a new cluster that was loaded from an export, nothing shows which rows the salvaged copies once had. There only tombstones delete, and only with `--doubtful take`.
+**Left.** In a new cluster that was loaded from an export, nothing shows which rows the salvaged copies once had. There only tombstones delete, and only with `--doubtful take`. [Salvaging the export with the folders](bug-salvage-over-a-newer-export.md) avoids that.

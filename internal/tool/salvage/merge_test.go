@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
 var table = row.NewTable("items", row.FP16, 2)
@@ -88,5 +89,47 @@ func TestOnlyCopiesOfOneHistoryAreMerged(t *testing.T) {
 		if got := at(second, 220, 230).comparable(c.other); got != c.want {
 			t.Errorf("a copy that is %s: got %v", name, got)
 		}
+	}
+}
+
+// The copy has some rows that are newer than the export's, and some that are older. The export is in two files.
+func TestAnExportIsMergedByVersion(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		changes := make([]row.Row, 60)
+		for i := range changes {
+			changes[i] = row.Row{Key: table.Key(random.Uint64N(20)), Version: row.Version(i + 1)}
+			if random.IntN(3) > 0 {
+				changes[i].Value = []byte{byte(i), 0, 0, 0}
+			}
+		}
+		newest := map[row.Key]row.Row{}
+		merged := copyOf(random, changes, newest)
+		for _, piece := range []snapshot.Piece{{Next: 1 << 63}, {From: 1 << 63}} {
+			piece.First = random.Uint64N(uint64(len(changes)))
+			piece.Last = piece.First
+			held := map[row.Key]row.Row{}
+			for _, change := range changes[:piece.First] {
+				if piece.From <= uint64(change.Key) && uint64(change.Key) <= piece.Next-1 {
+					held[change.Key] = change
+				}
+			}
+			var rows []row.Row
+			for key, r := range held {
+				if r.Version > newest[key].Version {
+					newest[key] = r
+				}
+				if !r.Deleted() {
+					rows = append(rows, r)
+				}
+			}
+			mergePiece(merged, table, piece, rows)
+		}
+		for key, want := range newest {
+			if got := merged.Get(merged.Existing(table), key); string(got.Value) != string(want.Value) || merged.Damaged() {
+				t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+			}
+		}
+		merged.Close()
 	}
 }

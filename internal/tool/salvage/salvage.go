@@ -40,6 +40,8 @@ type Folders struct {
 	id      clusterid.ID
 	log     *slog.Logger
 	locks   []io.Closer
+	// export is nil unless one of the folders is one; see export.go.
+	export *snapshot.Exported
 	// scratch is a temporary folder, once one has been needed; see origin.go.
 	scratch string
 	// copies has, for each partition, the folders that hold it.
@@ -99,6 +101,15 @@ func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders
 	f.deletes = map[listing]snapshot.Deletes{}
 	var origins []disk.FS
 	for _, folder := range folders {
+		if export, err := snapshot.OpenExported(folder.String()); err != nil || export != nil {
+			if err == nil && f.export != nil {
+				err = errors.New("it is a second export: give only the newest")
+			}
+			if f.export = export; err != nil {
+				return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), f.Close())
+			}
+			continue
+		}
 		ofOrigin, err := isOrigins(folder)
 		if err == nil {
 			err = f.admit(folder)
@@ -114,6 +125,11 @@ func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders
 	}
 	if err := f.addOrigins(origins); err != nil {
 		return nil, errors.Join(err, f.Close())
+	}
+	if f.export != nil {
+		if err := f.checkExport(); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", f.export, err), f.Close())
+		}
 	}
 	return f, nil
 }
@@ -257,7 +273,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 		return nil, err
 	}
 	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition)}
-	if len(f.copies[at.partition]) == 0 {
+	if !f.holds(at.partition) {
 		return &freshetv1.ListResponse{}, nil
 	}
 	node, err := f.take(at, id)
@@ -315,11 +331,22 @@ func (f *Folders) take(at listing, table row.Table) (*exporter.Node, error) {
 	if node != nil {
 		return node, nil
 	}
-	return f.loadMerged(at.partition, table)
+	node, err := f.loadMerged(at.partition, table)
+	if err == nil && f.export != nil {
+		if err = f.mergeExport(node.Copy(at.partition).Partition.Rows, at, table); err != nil {
+			node.Close()
+		}
+	}
+	return node, err
 }
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
 func (f *Folders) loadMerged(p partition.ID, table row.Table) (*exporter.Node, error) {
+	if len(f.copies[p]) == 0 {
+		empty := f.newNode()
+		empty.Hold(0, p)
+		return empty, nil
+	}
 	merged, err := f.load(f.copies[p][0].folder, p)
 	if err != nil {
 		return nil, err

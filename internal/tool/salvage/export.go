@@ -1,0 +1,76 @@
+package salvage
+
+// An export of the same cluster is one more copy. It has the rows that were waiting for the regions when it
+// was made, and they have what was published since, so only the versions of each row can choose between them.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/tool/snapshot"
+)
+
+// checkExport refuses one whose versions may not be comparable with the copies'. An export does not record its
+// history, but one that followed an override shows that in its versions, and would outrank all that the override lost.
+func (f *Folders) checkExport() error {
+	if err := f.export.CheckCluster(f); err != nil {
+		return err
+	}
+	for p, copies := range f.copies {
+		for _, piece := range f.export.Pieces(p) {
+			for _, c := range copies {
+				if c.mixed || c.from.Guessed() || c.position.Highest != 0 && row.Version(piece.Last).Era() > c.position.Highest.Era() {
+					return fmt.Errorf("its partition %d may be of another history than that of %s, so their versions cannot be compared: "+
+						"salvage that folder by itself, and import it afterwards", p, c.folder)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// mergeExport leaves in a set the newer state of each row of one table.
+func (f *Folders) mergeExport(into *rowset.Set, at listing, id row.Table) error {
+	tables := f.Tables()
+	table := tables[slices.IndexFunc(tables, func(t client.Table) bool { return t.Name == at.table })]
+	for _, piece := range f.export.Pieces(int(at.partition)) {
+		if piece.Table != at.table {
+			continue
+		}
+		rows, err := f.export.Read(table, piece)
+		if err != nil {
+			return err
+		}
+		mergePiece(into, id, piece, rows)
+	}
+	return nil
+}
+
+// mergePiece is merge for one file of an export. A row that it lacks was deleted, if it is no newer than the file's first version.
+// The set's horizon stays, since the file says nothing of other keys.
+func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row.Row) {
+	ours, first, exported := into.Table(id), row.Version(piece.First), map[row.Key]bool{}
+	into.RaiseCeiling(row.Version(piece.Last))
+	for _, r := range rows {
+		exported[r.Key] = true
+		own, present := ours.Find(r.Key)
+		switch {
+		case present && r.Version > ours.Row(own).Version:
+			ours.Set(own, r.Version, r.Value)
+		case !present && r.Version > max(into.Horizon, ours.Dropped):
+			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
+		}
+	}
+	for slot := range ours.Scan(row.Key(piece.From), row.Key(piece.Next-1)) {
+		if r := into.Read(ours, slot); !exported[r.Key] && !r.Deleted() && r.Version <= first {
+			ours.Set(slot, first, nil)
+		}
+	}
+}
+
+// holds reports whether anything was given of a partition.
+func (f *Folders) holds(p partition.ID) bool { return len(f.copies[p]) > 0 || f.export != nil }
