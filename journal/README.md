@@ -242,6 +242,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` can take weights of another layout while a table changes size](bug-layout-during-a-resize.md) (open)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
+- [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
+- [An override loses the rows that only a damaged member's log has](bug-log-of-a-damaged-member.md) (open)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)
@@ -289,6 +291,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)
 - [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
-- [`load_dense` checks only the number of weights that no digest describes](bug-weights-without-a-layout.md) (open)
+- [`load_dense` checked only the number of weights that no digest described](bug-weights-without-a-layout.md)
 - [A wide `networks` entry locked another site out of its own nodes](bug-wide-network-locks-a-site-out.md)
 - [The members' comparison left out the writers](bug-writers-not-compared.md)

@@ -16,7 +16,7 @@
 - A copy counts as whole if the trainer waits in a step's hook or a flush meanwhile. Otherwise no thread may be in
   `load_state_dict`, and the weights must lie still for 0.1 s. `mirror.step()` marks an update that no optimizer makes.
 
-**What is left.** An import of a module writes no digest, so [only its size is checked](bug-weights-without-a-layout.md). An edit by hand,
+**What is left.** An import of a module wrote no digest, which was [fixed later](bug-weights-without-a-layout.md). An edit by hand,
 outside any step, that pauses for over 0.1 s [can be published half done](bug-half-a-hand-edit.md), until the next round.
 The digest is a row of its own, so a change of layout that keeps the size [is now refused](bug-layout-apart-from-weights.md).
 

@@ -9,7 +9,7 @@ digest let `load_dense` fill the old module with them. The other order gave a ne
 
 **Fix.** Before a mirror first publishes to a dense table, it reads the digest from the origin. If that is of another layout with as many
 weights, it publishes neither row and raises `ValueError`. The README had only advised a new table. With another number of weights the change is
-safe for a ranker of the old or the new layout, since `load_dense` checks the number in the weights themselves. It is [not for one of a third](bug-layout-during-a-resize.md).
+safe for a ranker of the old or the new layout, since `load_dense` checks the number in the weights themselves. For one of a third that [took another fix](bug-layout-during-a-resize.md).
 
 To put the digest in the weights' own row would need no rule, but every other reader of row 0 takes it for the weights and nothing else.
 

@@ -1,15 +1,13 @@
-# `load_dense` can take weights of another layout while a table changes size
-
-**Open.** `test_load_dense_takes_no_weights_of_another_layout_while_the_table_is_resized` shows it.
+# `load_dense` took weights of another layout while a table changed size
 
 **Found by.** A tester of the Python client, who attacked [the fix for a change of layout](bug-layout-apart-from-weights.md).
 
-**How it shows.** A table has a tower of 16 by 4, and a ranker that was wrongly built as 4 by 16 is refused. A trainer then mirrors one of 4 by 8.
-Between the arrival of its digest and that of its weights, the ranker loads the old weights with no error, and keeps them.
+**How it showed.** A table had a tower of 16 by 4, and a ranker that was wrongly built as 4 by 16 was refused. A trainer then mirrored one of 4 by 8.
+Between the arrival of its digest and that of its weights, the ranker loaded the old weights with no error, and kept them.
 
-**Cause.** `load_dense` ignores a digest for another number of weights, since an import leaves the old digest behind. It then [checks only the number](bug-weights-without-a-layout.md).
+**Cause.** `load_dense` ignored a digest for another number of weights, since an import left the old digest behind. It then checked only the number.
 
-**What was tried.** Refusing under such a digest ends this. But it also refuses every import of another size into a table that was once mirrored,
-which `test_a_saved_state_dict_is_imported_as_it_is_and_served` requires to work. A whole fix needs `freshet import` to replace or delete the digest too, which has not been built.
+**Fix.** That of [weights without a layout](bug-weights-without-a-layout.md), which also has the cost. A new size is added to the table's list of layouts and replaces
+nothing, so a ranker that is built rightly goes on loading the old weights until the new ones come. Refusing under such a digest had been tried alone, and refused imports too.
 
-**Until then.** Build trainer and ranker from the same code, and give a new layout a new table.
+**Tests.** `test_load_dense_takes_no_weights_of_another_layout_while_the_table_is_resized`, `test_a_size_keeps_its_layout_through_other_sizes`.

@@ -59,6 +59,9 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))
 	}
+	job.OpenAs = func(ctx context.Context, writer string) (*client.Publisher, error) {
+		return client.NewPublisher(ctx, c.Origin, writer, c.dialOption)
+	}
 	outcomes, err := job.Run(ctx)
 	stop()
 	if err != nil {

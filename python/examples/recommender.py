@@ -23,6 +23,7 @@ from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch.layout import LAYOUT_ID
 
 BATCH = 100
 #: Seconds between two publishes of the changed rows.
@@ -121,7 +122,7 @@ def replay(
             snapshots.advance(time.monotonic() - start, len(trained))
             with torch.no_grad():
                 for reader, ranker in regions.values():
-                    if step % 10 == 0 and reader.lookup("head", [0]).found[0]:
+                    if step % 10 == 0 and all(reader.lookup("head", [id]).found[0] for id in (0, LAYOUT_ID)):
                         freshet.torch.load_dense(reader, "head", ranker.head)
                 rankers = {name: ranker for name, (_, ranker) in regions.items()}
                 for name, scorer in {"live model": live, **rankers, "snapshots": snapshots.served}.items():

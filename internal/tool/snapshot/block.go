@@ -26,6 +26,8 @@ type block struct {
 	layer uint64
 	// module is the tensors that weights stands for, if it is not itself in the file.
 	module []safetensors.Tensor
+	// state is all that module's tensors, whatever their types.
+	state []moduleTensor
 
 	// These are worked out by fit.
 	format      client.Format

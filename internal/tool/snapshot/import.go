@@ -27,6 +27,8 @@ type Import struct {
 	Origin *client.Origin
 	// Open is called once the files have passed, unless they are a salvage.
 	Open func(context.Context) (*client.Publisher, error)
+	// OpenAs opens another writer. It is needed with Open.
+	OpenAs func(ctx context.Context, writer string) (*client.Publisher, error)
 	// DryRun only counts rows.
 	DryRun bool
 	// Redelete makes a salvage's deletes, in place of importing its rows.
@@ -96,6 +98,11 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		}
 		defer run.publisher.Close()
 	}
+	if files.salvage == nil {
+		if err := run.listLayouts(ctx, files); err != nil {
+			return nil, fmt.Errorf("no weights were published: %w", err)
+		}
+	}
 	if err := run.load(ctx, files); err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
@@ -130,6 +137,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	table := rows.table
+	if rows.layer == layoutsID {
+		return nil // listLayouts has merged it
+	}
 	live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, table.Name, ids)
 	}, rows.IDs)
@@ -165,7 +175,7 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 		m.Progress.add(share*span(request.From, page.Next), len(page.Ids), 8*len(page.Ids))
 		others := slices.DeleteFunc(page.Ids, func(id uint64) bool {
 			_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
-			return ours
+			return ours || s.table.Dimension == 0 && id == layoutsID
 		})
 		if deleting {
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })

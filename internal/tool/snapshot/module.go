@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -24,7 +25,33 @@ func moduleOf(name string, tables map[string]client.Table) (_ client.Table, foun
 	return client.Table{}, false
 }
 
-func (s *source) joinModules(modules map[client.Table][]safetensors.Tensor) error {
+// moduleTensor is a tensor of a module, and all its names in order.
+type moduleTensor struct {
+	safetensors.Tensor
+	names []string
+}
+
+// otherNames returns those that save_model has left out of a module for a tensor, and noted in the metadata.
+func (s *source) otherNames(tensor string, module client.Table, tables map[string]client.Table, renames map[string]string) (names []string) {
+	for name, kept := range s.header.Metadata {
+		if kept != tensor {
+			continue
+		}
+		name = cmp.Or(renames[name], name)
+		table, _, known := tableOf(name, tables, false)
+		if within, _ := moduleOf(name, tables); within == module && (!known || table == module) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func isFloating(tensor safetensors.Tensor) bool {
+	format := formatOf(tensor.Type)
+	return format != 0 && format != client.Int8
+}
+
+func (s *source) joinModules(modules map[client.Table][]moduleTensor) error {
 	for table, tensors := range modules {
 		b, err := s.joinModule(table, tensors)
 		if err != nil {
@@ -36,13 +63,14 @@ func (s *source) joinModules(modules map[client.Table][]safetensors.Tensor) erro
 }
 
 // joinModule makes a block that reads as one F32 tensor. Counters and masks are no weights, and are left out.
-func (s *source) joinModule(table client.Table, tensors []safetensors.Tensor) (*block, error) {
-	b := &block{source: s, table: table, weights: safetensors.Tensor{Name: table.Name + ".*", Type: types[client.FP32]}}
-	slices.SortFunc(tensors, func(a, b safetensors.Tensor) int { return strings.Compare(a.Name, b.Name) })
+func (s *source) joinModule(table client.Table, tensors []moduleTensor) (*block, error) {
+	b := &block{source: s, table: table, state: tensors, weights: safetensors.Tensor{Name: table.Name + ".*", Type: types[client.FP32]}}
+	slices.SortFunc(tensors, func(a, b moduleTensor) int { return strings.Compare(a.Name, b.Name) })
 	for _, tensor := range tensors {
-		switch format := formatOf(tensor.Type); {
-		case format != 0 && format != client.Int8:
-			b.module, b.weights.Bytes = append(b.module, tensor), b.weights.Bytes+4*elements(format, int(tensor.Bytes))
+		slices.Sort(tensor.names)
+		switch {
+		case isFloating(tensor.Tensor):
+			b.module, b.weights.Bytes = append(b.module, tensor.Tensor), b.weights.Bytes+4*elements(formatOf(tensor.Type), int(tensor.Bytes))
 		case strings.HasPrefix(tensor.Type, "F"):
 			return nil, fmt.Errorf("%s is %s: save it as F32, F16 or BF16", tensor.Name, tensor.Type)
 		}

@@ -21,7 +21,7 @@ func (m Import) tablesToRead() []string {
 // checkRenames refuses those that would harm the table that they were meant to spare.
 func (m Import) checkRenames(sources []*source) error {
 	for name := range m.Renames {
-		if !slices.ContainsFunc(sources, func(s *source) bool { return s.has(name) }) {
+		if !slices.ContainsFunc(sources, func(s *source) bool { return s.has(name) || s.has(s.header.Metadata[name]) }) {
 			return fmt.Errorf("--rename: the files have no tensor %s: check its spelling", name)
 		}
 	}

@@ -134,7 +134,7 @@ func (s *source) has(name string) bool {
 // It is given all the cluster's tables, so that a choice changes no tensor's meaning.
 func (s *source) findBlocks(tables map[string]client.Table, renames map[string]string, chosen []string) error {
 	ignored := func(table client.Table) bool { return len(chosen) > 0 && !slices.Contains(chosen, table.Name) }
-	named, modules := map[string]*safetensors.Tensor{}, map[client.Table][]safetensors.Tensor{}
+	named, modules := map[string]*safetensors.Tensor{}, map[client.Table][]moduleTensor{}
 	for i, tensor := range s.header.Tensors {
 		named[cmp.Or(renames[tensor.Name], tensor.Name)] = &s.header.Tensors[i]
 	}
@@ -160,8 +160,9 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		case known && (part == "ids" || part == "versions"):
 			continue
 		case inModule:
+			names := append(s.otherNames(tensor.Name, module, tables, renames), name)
 			tensor.Name = name
-			modules[module] = append(modules[module], tensor)
+			modules[module] = append(modules[module], moduleTensor{tensor, names})
 			continue
 		default:
 			return fmt.Errorf("%s is not TABLE.weight, nor TABLE.* for a dense table, of any of the cluster's tables: "+

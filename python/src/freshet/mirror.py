@@ -58,11 +58,8 @@ _log = logging.getLogger("freshet")
 class Description(Protocol):
     """Says how the weights of a dense table are laid out."""
 
-    #: To be published before the first weights.
-    row: Batch
-
-    def check_table(self, publisher: Publisher, wanted: Callable[[], bool]) -> None:
-        """Raises ValueError if rankers could take the weights for those that the table has now."""
+    def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
+        """Returns once the origin has it. Raises ValueError if rankers could take the weights for another module's."""
 
 
 class Mirror:
@@ -90,7 +87,7 @@ class Mirror:
         self._owner = Owner()
         self._publisher = publisher
         self._tables = tables
-        self._layouts = dict(layouts)  # those still to be published
+        self._layouts = layouts
         self._checkpoint_is_loading = checkpoint_is_loading
         self._every, self._dense_every = every, dense_every
         self._on_published = on_published
@@ -366,11 +363,9 @@ class Mirror:
         self._compared += time.monotonic() - start
         try:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
-                if len(batch.ids) and changes in self._layouts:
-                    self._layouts[changes].check_table(self._publisher, lambda: not self._closed.is_set())
-                    self._send([self._layouts[changes].row], None)
-                    del self._layouts[changes]
-            self._send([batch for batch in batches if len(batch.ids)], self._acknowledged)
+                if len(batch.ids) and changes in self._layouts:  # Each time, since a drop or a restore may lose it.
+                    self._layouts[changes].publish(self._publisher, self._closed)
+            self._send([batch for batch in batches if len(batch.ids)])
         except TimeoutError as error:
             _log.warning("rows will be published again: %s", error)
             for (changes, _, _), batch in zip(taken, batches, strict=True):
@@ -378,17 +373,13 @@ class Mirror:
             return False
         return complete
 
-    def _send(self, batches: list[Batch], then: OnPublished | None) -> None:
+    def _send(self, batches: list[Batch]) -> None:
         receipts = [self._publisher.submit_batch(dataclasses.replace(b, withdrawn=self._closed)) for b in batches]
         for batch, receipt in zip(batches, receipts, strict=True):
             versions = receipt.wait()
-            if then:
-                then(batch, versions)
-
-    def _acknowledged(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
-        self.published += len(versions)
-        if self._on_published:
-            self._on_published(batch, versions)
+            self.published += len(versions)
+            if self._on_published:
+                self._on_published(batch, versions)
 
     def _copy(self, load: _Load) -> tuple[_Copies, bool]:
         """Copies rows out, and reports whether that was all. Those that may be in the middle of an edit stay marked.

@@ -80,7 +80,7 @@ class Publisher:
         self._owner = Owner()
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
-        self._credentials = Credentials(tls)
+        self._tls, self._credentials = tls, Credentials(tls)
         self._pin = ClusterPin()
         description = self._describe(list_addresses(origins))
         self._pin.id = description.cluster_id
@@ -193,6 +193,10 @@ class Publisher:
         except grpc.RpcError as error:
             raise FreshetError(f"the origin refused: {explain(error)}") from None
         raise FreshetError("the publisher or its mirror is closed")
+
+    def _open_another(self, writer: str) -> "Publisher":
+        """Its timeout is never None, since closing this publisher does not end its calls."""
+        return Publisher(self._leaders.addresses(), writer, tls=self._tls, timeout=self.timeout or 60)
 
     def withdraw(self, withdrawn: threading.Event, timeout: float) -> bool:
         """Sets the event of some batches, and reports whether within the timeout none of their rows can land any more.

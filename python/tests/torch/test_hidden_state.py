@@ -124,7 +124,6 @@ def test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size(publisher,
     mirror_once("apart", nn.Linear(4, 8))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-weights-without-a-layout.md")
 def test_load_dense_takes_no_imported_weights_of_another_layout(cluster, reader, eventually, tmp_path):
     trained, ranker = nn.Linear(4, 8, bias=False), nn.Linear(8, 4, bias=False)
     save_file(nn.ModuleDict({"imported": nn.Sequential(trained)}).state_dict(), tmp_path / "model.safetensors")
@@ -134,7 +133,6 @@ def test_load_dense_takes_no_imported_weights_of_another_layout(cluster, reader,
         raise WrongWeightsError
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-layout-during-a-resize.md")
 def test_load_dense_takes_no_weights_of_another_layout_while_the_table_is_resized(
     publisher, reader, mirror_once, eventually
 ):

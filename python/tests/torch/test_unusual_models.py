@@ -301,7 +301,10 @@ def test_a_mirrored_tower_is_exported_and_imported(cluster, publisher, reader, e
     freshet.torch.attach(publisher, [], {"tower": trained}).close()
     subprocess.run(["freshet", "export", "--config", cluster.config, tmp_path / "saved"], check=True)
     load(publisher, reader, eventually, nn.Linear(2, 6), nn.Linear(2, 6))
-    subprocess.run(["freshet", "import", "--config", cluster.config, tmp_path / "saved"], check=True)
+    command = ["freshet", "import", "--config", cluster.config, tmp_path / "saved"]
+    assert b"into a new table" in subprocess.run(command, capture_output=True).stderr  # It has as many weights.
+    publisher.delete("tower", [LAYOUT_ID])
+    subprocess.run(command, check=True)
 
     def is_loaded():
         with contextlib.suppress(ValueError):

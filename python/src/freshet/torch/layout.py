@@ -1,8 +1,10 @@
 """Where each of a module's tensors lies in the one row that carries them all."""
 
+import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Collection
+import threading
+from collections.abc import Collection
 
 import numpy as np
 import torch
@@ -11,13 +13,21 @@ from numpy.typing import NDArray
 from torch import nn
 
 from freshet.batch import Batch
+from freshet.errors import FencedError
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
 
-#: The id of the row that describes row 0 of a dense table. It has 128 weights, which are 0 or 1 so that any format
-#: holds them: the 64 bits of row 0's length, and then the 64 of its layout's digest.
+#: The id of the row that lists the layouts that row 0 of a dense table has had. Each takes 128 weights, which are 0 or
+#: 1 so that any format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest.
+#:
+#: A host gets the two rows apart, in any order. So the list only grows, and has one layout for each length. Whichever
+#: version of it a host has, it then says nothing of the weights there, or what is true. `freshet import` keeps the same
+#: list, in internal/tool/snapshot/layout.go.
 LAYOUT_ID = 2**63 - 1
+#: The only writer of such rows. Each change opens it before it reads the list, which fences any other change that began
+#: with an older list.
+_WRITER = "freshet-layouts"
 #: What torch.compile and DistributedDataParallel add to names. A ranker need not be wrapped as its trainer is.
 _WRAPPERS = ("_orig_mod", "module")
 
@@ -91,38 +101,53 @@ class Layout:
                     digest.update(tensor.to("cpu", torch.long, copy=True).numpy().tobytes())
         return digest.intdigest()
 
-    def row(self, table: Table) -> Batch:
-        """The row LAYOUT_ID."""
-        return Batch.writing(table, [LAYOUT_ID], self._bits().astype(np.float32), None, Grid(), bulk=True)
+    def row(self, table: Table, earlier: NDArray[np.float32] | None = None) -> Batch:
+        """The row LAYOUT_ID, with this layout after those that it had."""
+        bits = np.vstack([_listed(earlier), self._bits()])
+        return Batch.writing(table, [LAYOUT_ID], bits.astype(np.float32), None, Grid(), bulk=True)
 
-    def contradicts(self, row: NDArray[np.float32]) -> bool:
-        """Whether the weights of a row LAYOUT_ID describe another module of this size.
-
-        One for another size is left from an earlier module, and says nothing of weights that were imported since.
-        """
-        theirs, ours = row > 0.5, self._bits()
-        return np.array_equal(theirs[:64], ours[:64]) and not np.array_equal(theirs, ours)
+    def matches(self, row: NDArray[np.float32] | None) -> bool | None:
+        """Whether this is the layout that a row LAYOUT_ID has for as many weights, or None if it has none."""
+        ours = self._bits()
+        for theirs in _listed(row):
+            if np.array_equal(theirs[:64], ours[:64]):
+                return np.array_equal(theirs, ours)
+        return None
 
     def _bits(self) -> NDArray[np.uint8]:
         return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
 
 
+def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:
+    return np.zeros((0, 128), np.bool_) if row is None or len(row) % 128 else (row > 0.5).reshape(-1, 128)
+
+
 class LayoutRow:
-    """The row LAYOUT_ID that a mirror publishes."""
+    """A mirror's part in the row LAYOUT_ID."""
 
     def __init__(self, table: Table, layout: Layout) -> None:
-        self._layout = layout
-        self.row = layout.row(table)
+        self._table, self._layout = table, layout
 
-    def check_table(self, publisher: Publisher, wanted: Callable[[], bool]) -> None:
-        """A host gets the weights and this row apart. So between two layouts of one size, it could mix them up."""
-        earlier = publisher._read(self.row.table, LAYOUT_ID, wanted)
-        if earlier is not None and self._layout.contradicts(earlier):
+    def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
+        """Returns once the origin lists the layout."""
+        while not self._is_in(self._read(publisher, withdrawn)):
+            with contextlib.suppress(FencedError), publisher._open_another(_WRITER) as writer:
+                earlier = self._read(publisher, withdrawn)
+                if not self._is_in(earlier):
+                    writer.submit_batch(self._layout.row(self._table, earlier)).wait()
+
+    def _read(self, publisher: Publisher, withdrawn: threading.Event) -> NDArray[np.float32] | None:
+        return publisher._read(self._table, LAYOUT_ID, lambda: not withdrawn.is_set())
+
+    def _is_in(self, row: NDArray[np.float32] | None) -> bool:
+        matches = self._layout.matches(row)
+        if matches is False:
             raise ValueError(
-                f"table {self.row.table.name!r} has as many weights from a module whose tensors have other names or "
+                f"table {self._table.name!r} has had as many weights from a module whose tensors have other names or "
                 "shapes, or whose integer buffers have other values, and a ranker could load one as the other: give "
                 f"this module a new table. Or, if no ranker loads from the table, delete its row {LAYOUT_ID}"
             )
+        return bool(matches)
 
 
 def check_plain(tensor: torch.Tensor, what: str) -> None:

@@ -103,11 +103,16 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
             "with a freshet.torch.Embedding or EmbeddingBag for each embedding that has a table of its own"
         )
     described = reader.lookup(table, [LAYOUT_ID])
-    if described.found[0] and layout.contradicts(described.weights()[0]):
+    matches = layout.matches(described.weights()[0] if described.found[0] else None)
+    if matches is None:
+        raise FreshetError(
+            f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
+            "were published as plain numbers, or imported by an earlier release: mirror the module, or import it again"
+        )
+    if not matches:
         raise ValueError(
-            f"table {table!r} was mirrored from a module whose tensors have other names or shapes, or whose integer "
-            "buffers have other values: build it as the trainer does. "
-            f"If its weights were imported since, delete its row {LAYOUT_ID}"
+            f"table {table!r} has the weights of a module whose tensors have other names or shapes, or whose integer "
+            "buffers have other values: build it as the trainer does"
         )
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])

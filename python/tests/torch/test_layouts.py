@@ -1,0 +1,134 @@
+"""A host gets a tower's weights and the list of layouts apart. No two of their versions may mislead load_dense."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import torch
+from safetensors.torch import save_model
+from torch import nn
+
+import freshet.torch
+from freshet import FreshetError, Publisher
+from freshet.local import Cluster
+from freshet.torch.layout import LAYOUT_ID, Layout
+
+FORMATS = ["fp32", "fp16", "bf16", "int8"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    names = ["plain", "history", "rolled_back", "raced", "lost", "renamed"]
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
+    with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def run(cluster):
+    def run(verb, *arguments):
+        """Returns what the command complains of, if it fails."""
+        ended = subprocess.run(["freshet", verb, "--config", cluster.config, *arguments], capture_output=True)
+        return ended.stderr.decode() if ended.returncode else ""
+
+    return run
+
+
+@pytest.fixture
+def import_module(run, tmp_path):
+    def import_module(table, module, *arguments):
+        save_model(nn.ModuleDict({table: module}), tmp_path / "model.safetensors")
+        return run("import", tmp_path / "model.safetensors", *arguments)
+
+    return import_module
+
+
+def mirror(publisher, table, module):
+    freshet.torch.attach(publisher, [], {table: module}).close()
+
+
+def is_listed(publisher, table, module):
+    return Layout(module).matches(publisher._read(publisher.table(table), LAYOUT_ID, lambda: True))
+
+
+def matrix(rows, columns):
+    return nn.Linear(columns, rows, bias=False)
+
+
+def unusual():
+    tower = nn.ModuleDict({name: nn.Linear(4, 4) for name in ("query", "it's", "a\\'\"é", "module")})
+    tower["document"], tower["norm"] = tower["query"], nn.BatchNorm1d(4)
+    tower.temperature = nn.Parameter(torch.tensor(2.0))
+    for number, dtype in enumerate([torch.bool, torch.uint8, torch.int8, torch.int16, torch.int32, torch.int64]):
+        tower.register_buffer(f"order{number}", torch.tensor([[-3, 0, 5]]).to(dtype))
+    return tower
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_an_import_lists_the_layout_that_a_mirror_would(publisher, import_module, format):
+    modules = [unusual(), matrix(2, 3), nn.Sequential(nn.Linear(3, 3))]
+    for module in modules:
+        assert not import_module(format, module)
+    assert all(is_listed(publisher, format, module) for module in modules)
+
+
+def test_the_names_of_a_tied_tensor_can_be_renamed(publisher, import_module):
+    tower = nn.Sequential(*[matrix(2, 2)] * 2)
+    renames = [f"--rename=mlp.{number}.weight=renamed.{number}.weight" for number in (0, 1)]
+    assert not import_module("mlp", tower, *renames)
+    assert is_listed(publisher, "renamed", tower)
+
+
+def test_load_dense_takes_no_weights_that_nothing_describes(publisher, reader, eventually):
+    publisher.publish("plain", [0], np.ones(32))
+    eventually(lambda: reader.lookup("plain", [0]).found[0])
+    with pytest.raises(FreshetError, match="no weights of table"):
+        freshet.torch.load_dense(reader, "plain", matrix(4, 8))
+
+
+def test_a_size_keeps_its_layout_through_other_sizes(publisher, import_module):
+    """A host could still have the first description when it gets the last weights."""
+    mirror(publisher, "history", matrix(4, 8))
+    mirror(publisher, "history", matrix(3, 3))
+    with pytest.raises(ValueError, match="give this module a new table"):
+        mirror(publisher, "history", matrix(8, 4))
+    assert "into a new table" in import_module("history", matrix(8, 4))
+    assert "into a new table" in import_module("history", matrix(8, 4), "--dry-run")
+    assert len(publisher._read(publisher.table("history"), 0, lambda: True)) == 9
+    assert not import_module("history", matrix(4, 8), "--others=delete")
+    assert is_listed(publisher, "history", matrix(3, 3))
+
+
+def test_a_rollback_forgets_no_layout(publisher, run, tmp_path):
+    old, new = matrix(4, 8), matrix(3, 3)
+    mirror(publisher, "rolled_back", old)
+    assert not run("export", "--table=rolled_back", tmp_path / "saved")
+    mirror(publisher, "rolled_back", new)
+    assert not run("import", tmp_path / "saved")
+    assert is_listed(publisher, "rolled_back", old)
+    assert is_listed(publisher, "rolled_back", new)
+    assert np.array_equal(publisher._read(publisher.table("rolled_back"), 0, lambda: True), old.weight.detach().ravel())
+
+
+def test_of_two_layouts_that_are_listed_at_once_one_is_refused(publisher, import_module, monkeypatch):
+    submit, refusals = Publisher.submit_batch, []
+
+    def overtaken(self, batch):
+        if batch.ids[0] == LAYOUT_ID and not refusals:
+            refusals.append(import_module("raced", matrix(8, 4)))
+        return submit(self, batch)
+
+    monkeypatch.setattr(Publisher, "submit_batch", overtaken)
+    with pytest.raises(ValueError, match="give this module a new table"):
+        mirror(publisher, "raced", matrix(4, 8))
+    assert refusals == [""]
+    assert is_listed(publisher, "raced", matrix(8, 4))
+
+
+def test_a_mirror_lists_its_layout_again_if_the_origin_has_lost_it(publisher):
+    tower = matrix(4, 8)
+    with freshet.torch.attach(publisher, [], {"lost": tower}) as attached:
+        attached.flush()
+        publisher.delete("lost", [LAYOUT_ID])
+        tower.weight.data += 1
+    assert is_listed(publisher, "lost", tower)
