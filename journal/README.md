@@ -209,7 +209,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 83: [With large dense layers, a region refuses though its link has room](bug-83-large-layers.md) (open)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
-- [A tower can be published between the steps of its two optimizers](bug-between-two-optimizers.md) (open)
+- [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
+- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
 - [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)
@@ -234,7 +235,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
-- [An edit by hand, outside any step, can be published half done](bug-half-a-hand-edit.md) (open)
+- [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
+- [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)

@@ -17,7 +17,7 @@
   `load_state_dict`, and the weights must lie still for 0.1 s. `mirror.step()` marks an update that no optimizer makes.
 
 **What is left.** An import of a module wrote no digest, which was [fixed later](bug-weights-without-a-layout.md). An edit by hand,
-outside any step, that pauses for over 0.1 s [can be published half done](bug-half-a-hand-edit.md), until the next round.
+outside any step, that pauses for over 0.1 s [could be published half done](bug-half-a-hand-edit.md), so towers are now published from snapshots.
 The digest is a row of its own, so a change of layout that keeps the size [is now refused](bug-layout-apart-from-weights.md).
 
 **Tests.** `test_an_embedding_inside_a_dense_module_is_published_or_refused`,

@@ -13,4 +13,4 @@ after `attach`, or with one that steps twice while that one does not.
 
 **Tests.** `test_a_tower_is_published_while_gradients_are_accumulated`, `test_a_tower_is_not_copied_between_its_two_optimizers`.
 
-**Cost.** One more copy of the tower in memory, for up to a round. A pause of over 0.1 s between two optimizers is still taken for [the end of an edit](bug-half-a-hand-edit.md).
+**Cost.** One more copy of the tower in memory, for up to a round. A pause of over 0.1 s between two optimizers was still taken for the end of an edit, until [a later fix](bug-between-two-optimizers.md).

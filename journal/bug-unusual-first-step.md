@@ -12,4 +12,4 @@ has new gradients when another steps, a backward pass came between them, so the 
 
 **Tests.** `test_an_update_begins_with_its_first_optimizer_after_an_unusual_step`.
 
-**Cost.** With several optimizers, each step sets an attribute on its gradients. [Two cases are still open](bug-between-two-optimizers.md).
+**Cost.** With several optimizers, each step sets an attribute on its gradients. [Two more cases were fixed later](bug-between-two-optimizers.md).

@@ -43,6 +43,21 @@ class Source(Protocol):
         """Differs after the weights were replaced, and after most edits. Those through weight.data leave no trace."""
 
 
+class Snapshot(Protocol):
+    """A dense table's weights at one moment."""
+
+    def read(self) -> NDArray[np.float32]:
+        """Returns them as a matrix of one row."""
+
+    def has_the_parameters(self) -> bool:
+        """Whether the model's parameters are still these. Its buffers may differ, since a forward pass moves some."""
+
+
+class DenseSource(Source, Protocol):
+    def snapshot(self) -> Snapshot:
+        """It is called for each update, so it leaves the weights on their device."""
+
+
 class Changes:
     """Finds the rows that differ from what was published, at 17 bytes a row.
 
@@ -125,14 +140,11 @@ class Changes:
             self._sweep_at, left = (self._sweep_at + len(rows)) % self.rows, left - len(rows)
             yield rows
 
-    def take(self, rows: Positions) -> NDArray[np.float32]:
-        """Unmarks rows and copies them. Call it between steps."""
+    def take(self, rows: Positions, snapshot: Snapshot | None = None) -> NDArray[np.float32]:
+        """Unmarks rows and copies them, from a snapshot or else the model. Call it between steps."""
         self.source.count_rows()  # raises if they cannot be read as before
         self._marked[rows] = False
-        return as_matrix(self.source.read(rows))
-
-    def moved(self, rows: Positions, weights: NDArray[np.float32]) -> bool:
-        return bool((_fingerprints(weights) != self._weights[rows]).any())
+        return as_matrix(snapshot.read() if snapshot else self.source.read(rows))
 
     def batch(
         self, rows: Positions, weights: NDArray[np.float32], grid: Grid, *, bulk: bool = False, flushing: bool = False

@@ -3,9 +3,14 @@
 Neither gRPC nor the standard library's locks are written for that: they can be left locked, or with a call half begun.
 """
 
+import inspect
+import itertools
 import logging
+import signal
 import threading
-from collections.abc import Callable
+import traceback
+from collections.abc import Callable, Iterable
+from types import FrameType
 
 #: Closing takes milliseconds, unless something was left so.
 _PATIENCE = 5.0
@@ -30,3 +35,36 @@ def close_or_abandon(close: Callable[[], None]) -> None:
     thread.join(_PATIENCE)
     if thread.is_alive():
         _log.warning("a connection did not close, as may happen after a call was interrupted, and was left open")
+
+
+def in_signal_handler() -> bool:
+    """Whether the caller has interrupted this thread's work, which may then be anywhere."""
+    return _has_a_handler(frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
+
+
+def came_from_a_signal(failure: BaseException | None) -> bool:
+    """Whether it was raised by Ctrl-C or a signal's handler, or in handling one that was."""
+    return failure is not None and (
+        isinstance(failure, KeyboardInterrupt)
+        or _has_a_handler(frame for frame, _ in traceback.walk_tb(failure.__traceback__))
+        or came_from_a_signal(failure.__context__)
+    )
+
+
+def _has_a_handler(frames: Iterable[FrameType]) -> bool:
+    """Python does not mark a handler's call. But it is given a number and the frame that it interrupts.
+
+    One that has deleted its arguments is known by being installed.
+    """
+    installed = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+    for frame in frames:
+        names, rest, _, values = inspect.getargvalues(frame)
+        arguments = [values.get(name) for name in names]
+        if rest and isinstance(values.get(rest), tuple):
+            arguments += values[rest]
+        if frame.f_code in installed or any(
+            isinstance(number, int) and isinstance(given, FrameType) and given is frame.f_back
+            for number, given in itertools.pairwise(arguments)
+        ):
+            return True
+    return False

@@ -5,6 +5,9 @@ half an update, and publishes those that differ from what it published before. W
 
 Marks make publishing prompt, and nothing rests on their being whole: PyTorch has many ways to change a weight that no
 hook sees. So a flush compares every row, and between flushes the thread sweeps slowly through all of them.
+
+Dense layers must be whole, and only the trainer knows when they are. So the thread never publishes them from the model,
+but from snapshots that the trainer takes in its own calls: in attach, mark and flush, and around each update.
 """
 
 import contextlib
@@ -17,16 +20,16 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Protocol, Self, TypeAlias
+from typing import Protocol, Self, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from freshet.arrays import Positions
 from freshet.batch import Batch
-from freshet.changes import Changes
+from freshet.changes import Changes, DenseSource, Snapshot
 from freshet.errors import FreshetError
-from freshet.interrupts import Condition
+from freshet.interrupts import Condition, came_from_a_signal, in_signal_handler
 from freshet.owner import Owner
 from freshet.publisher import Publisher
 from freshet.table import find_table
@@ -36,7 +39,7 @@ _LOAD = 4 << 20
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
 _SWEEP_PERIOD = 20.0
 _SWEEP_RATE = 16 << 20
-#: How long dense layers must lie still to count as whole, if no step begins meanwhile.
+#: How long dense layers must stay as an update left them. A trainer may go on to clip or normalise them.
 _STILL = 0.1
 #: After how long without a copy that counts as whole the user is told.
 _WARN_AFTER = 60.0
@@ -94,17 +97,16 @@ class Mirror:
         self._loading = initial  # until the whole model has been published once
         self._swept = dict.fromkeys(tables, time.monotonic())  # up to when each table has had its share of the sweep
         self._compared = 0.0  # the seconds that the thread has spent on copying, comparing and rounding
-        self._unsteady_since = math.inf  # since when no copy of some dense layers has counted as whole
         self._closed = threading.Event()  # Once it is set, the publisher queues none of this mirror's rows.
         self._changed = Condition()  # guards what follows
         self._stepping = False
         self._open_steps = 0  # how many `with mirror.step()` blocks the trainer is in
         self._copying = False  # or waiting to, which holds back the next step
-        self._waiting = 0  # how many callers wait here. While the trainer does, it is in the middle of no edit,
-        self._mid_update = False  # unless it has made some of an update's steps, and is about to make another.
+        self._waiting = 0  # how many callers wait here. While the trainer does, it is loading no checkpoint.
         self._torn = False  # an update was cut short for good
-        self._owed: set[Changes] = set()  # dense tables for the trainer to copy as its next update begins
-        self._copies: dict[Changes, NDArray[np.float32]] = {}  # those that it has made, until they are used
+        self._whole: dict[Changes, Snapshot] = {}  # each dense table's newest weights that are known to be whole
+        self._whole_at: dict[Changes, float] = {}  # when those came, until the user is told that they are old
+        self._ended: dict[Changes, Snapshot] = {}  # newer ones, as an update left them
         self._flushes_asked = self._flushes_done = 0
         self._complete = False  # it was closed with all rows published
         self._failure: Exception | None = None
@@ -113,6 +115,7 @@ class Mirror:
                 changes.mark_all()
             else:
                 changes.assume_published(_most_rows(changes))
+        self._take_as_whole()
         self._thread = threading.Thread(target=self._run, name="freshet-mirror", daemon=True)
 
     def __enter__(self) -> Self:
@@ -139,7 +142,7 @@ class Mirror:
         try:
             for tries in itertools.count():
                 try:
-                    self._flush_for_good(None, request_to_stop)
+                    self._complete = self._flush(None, request_to_stop)
                     break
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)
@@ -154,22 +157,34 @@ class Mirror:
             raise raised
 
     def mark(self, table: str) -> None:
-        """Has a table compared now, and not only by the next sweep or flush, as after an edit through weight.data."""
+        """Says that an edit by hand is finished, so that it need not wait for the next sweep, step or flush."""
         self._owner.check("mirror")
         known = find_table({changes.table.name: changes.table for changes in self._tables}, table)
         with self._changed:
             for changes in self._tables:
                 if changes.table == known:
+                    if known.dense and not (self._stepping or self._is_mid_update() or in_signal_handler()):
+                        self._set_whole(changes, _snapshot(changes))
                     changes.suspect_all()
 
     def flush(self, timeout: float | None = 60) -> None:
         """Returns once the model, as it is now, is on the disks of two origin nodes.
 
         It compares every row, and the time that this takes does not count toward the timeout.
+        In a signal's handler that has come in the middle of an update, it publishes what is whole, and then raises.
         """
         self._owner.check("mirror")
+        self._flush(timeout, None)
+
+    def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
+        """Reports whether dense tables are published as they are. If they may be half updated, they are not."""
         with self._changed:
-            self._stepping = False  # if still set, a step has raised
+            interrupted, was_stepping = in_signal_handler(), self._stepping
+            self._torn |= leaving is not None and self._was_cut_short(leaving)
+            behind = self._fall_back() if self._torn or interrupted else []
+            if not behind:
+                self._take_as_whole()
+            self._stepping = False  # if still set, a step has raised or is interrupted
             self._flushes_asked += 1
             start, compared, left = time.monotonic(), self._compared, timeout
             try:
@@ -179,8 +194,42 @@ class Mirror:
                     if left <= 0:
                         raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
             finally:
-                self._stepping = self._open_steps > 0 and not self._closed.is_set()
+                goes_on = self._open_steps > 0 or (interrupted and was_stepping)
+                self._stepping = goes_on and not self._closed.is_set()
             self._check()
+            if interrupted and not all(snapshot.has_the_parameters() for snapshot in behind):
+                raise FreshetError(
+                    "a signal came in the middle of an update, so dense tables were published as they were before it: "
+                    "have the handler set a flag, and flush or close between two updates"
+                )
+            return not behind
+
+    def _was_cut_short(self, leaving: BaseException) -> bool:
+        """A signal may come anywhere, and so also in an edit by hand."""
+        return _is_request_to_stop(leaving) and (
+            self._stepping or self._is_mid_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
+        )
+
+    def _fall_back(self) -> list[Snapshot]:
+        """Returns the last whole weights of the dense tables that have changed since."""
+        for changes, ended in list(self._ended.items()):
+            self._set_whole(changes, ended if ended.has_the_parameters() else self._whole[changes])
+        behind = [whole for changes, whole in self._whole.items() if _has_changed(changes, whole)]
+        if behind:
+            _log.warning("an update may have been cut short, so dense tables keep the last whole weights that they had")
+        return behind
+
+    def _is_mid_update(self) -> bool:
+        """Whether dense layers have had some of an update's steps, and not all."""
+        return False
+
+    def _take_as_whole(self) -> None:
+        for changes in self._layouts:
+            self._set_whole(changes, _snapshot(changes))
+
+    def _set_whole(self, changes: Changes, snapshot: Snapshot) -> None:
+        self._ended.pop(changes, None)
+        self._whole[changes], self._whole_at[changes] = snapshot, time.monotonic()
 
     def close(self, timeout: float | None = 60) -> None:
         """Flushes, and lets go of the model even if that fails. The publisher stays open.
@@ -195,19 +244,9 @@ class Mirror:
                 "the mirror was stopped before all its rows were published: attach a new one, with initial=True"
             )
         try:
-            self._flush_for_good(timeout, sys.exception())
+            self._complete = self._flush(timeout, sys.exception())
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
-
-    def _flush_for_good(self, timeout: float | None, failure: BaseException | None) -> None:
-        """The last flush. No step will mend dense layers that a signal has left half updated, so it leaves them out."""
-        with self._changed:
-            cut_short = failure and _is_request_to_stop(failure) and (self._stepping or _ended_a_load(failure))
-            if cut_short and not self._torn and any(changes.table.dense for changes in self._tables):
-                self._torn = True
-                _log.warning("an update was cut short, so dense tables keep the last whole weights that they had")
-        self.flush(timeout)
-        self._complete = not self._torn
 
     def _start(self) -> None:
         self._thread.start()
@@ -250,28 +289,24 @@ class Mirror:
         """An update has several steps if several optimizers train the model."""
         self._owner.check("mirror")
         with self._changed:
-            try:
-                self._mid_update = not begins_update
-                if self._copying:
-                    self._wait(lambda: self._stepping or not self._copying)
-            finally:
-                self._mid_update = False
+            if begins_update and not self._stepping:
+                self._take_as_whole()
+            if self._copying:
+                self._wait(lambda: self._stepping or not self._copying)
             self._check()
-            while self._owed and begins_update and not self._stepping:
-                changes = self._owed.pop()
-                self._copies[changes] = changes.take(_LAYER)
-                changes.mark(_LAYER)
             self._stepping = True
         for changes in self._tables:
             if not changes.table.dense:
                 changes.notice_edits()
 
-    def _end_step(self) -> None:
+    def _end_step(self, *, ends_update: bool) -> None:
         """The step's rows must have been marked."""
         try:
             for changes in self._tables:
                 if not changes.table.dense:
                     changes.accept_edits()
+            if ends_update:  # The thread looks at these only between steps.
+                self._ended = {changes: _snapshot(changes) for changes in self._layouts}
         finally:
             with self._changed:
                 self._stepping = False
@@ -382,64 +417,45 @@ class Mirror:
                 self._on_published(batch, versions)
 
     def _copy(self, load: _Load) -> tuple[_Copies, bool]:
-        """Copies rows out, and reports whether that was all. Those that may be in the middle of an edit stay marked.
-
-        Dense layers that never lie still, as while BatchNorm sees batches, are left for the trainer to copy.
-        """
+        """Copies rows out, and reports whether that was all. While a checkpoint is loading, embeddings stay marked."""
         with self._between_steps():
-            taken, unsteady = self._take(load)
-            copies, complete = [], True
-            for changes, rows, weights in taken:
-                earlier = self._copies.pop(changes, None)
-                self._owed.discard(changes)
-                if changes not in unsteady:
-                    copies.append((changes, rows, weights))
-                elif earlier is not None:
-                    copies.append((changes, rows, earlier))
-                elif not (self._torn and changes.table.dense):
+            dense = [changes for changes, _ in load if changes.table.dense]
+            self._accept_ended(dense)
+            layers = [(changes, _LAYER, changes.take(_LAYER, self._whole[changes])) for changes in dense]
+            for changes in dense:
+                self._warn_if_held_back(changes)
+            taken = [(changes, rows, changes.take(rows)) for changes, rows in load if not changes.table.dense]
+            if taken and not self._waiting and self._checkpoint_is_loading():
+                for changes, rows, _ in taken:
                     changes.mark(rows)
-                    complete = False
-                    if changes.table.dense:
-                        self._owed.add(changes)
-                        self._warn_if_never_steady(changes)
-            if complete and any(changes.table.dense for changes, _ in load):
-                self._unsteady_since = math.inf
-            return copies, complete
+                return layers, False
+            return taken + layers, True
 
-    def _take(self, load: _Load) -> tuple[_Copies, set[Changes]]:
-        """Copies rows out between steps, and names the tables whose copies may not be whole.
-
-        Outside its steps the trainer may be loading a checkpoint, or editing dense layers one tensor after another.
-        A copy is whole if the trainer waits here between two updates. Otherwise layers have to lie still for a while.
-        """
-        dense = {changes: changes.source.revision() for changes, _ in load if changes.table.dense}
-        taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
-        if not self._waiting:
-            moved = {c: weights for c, rows, weights in taken if c in dense and c.moved(rows, weights)}
-            if not self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL if moved else 0):
-                if self._checkpoint_is_loading():
-                    return taken, {changes for changes, _ in load}
-                return taken, {
-                    changes
-                    for changes, weights in moved.items()
-                    if self._torn
-                    or changes.take(_LAYER).tobytes() != weights.tobytes()
-                    or changes.source.revision() != dense[changes]
-                }
+    def _accept_ended(self, dense: list[Changes]) -> None:
+        """The trainer may be idle. What its last update left is whole, unless it has gone on to edit that by hand."""
+        if any(changes in self._ended and self._ended[changes].has_the_parameters() for changes in dense):
+            trainer_came = self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL)
             self._check()
-            taken = [(changes, rows, changes.take(rows)) for changes, rows in load]
-        return taken, set(dense) if self._mid_update or self._torn else set()
+            for changes in dense:
+                if not trainer_came and (ended := self._ended.get(changes)) and ended.has_the_parameters():
+                    self._set_whole(changes, ended)
 
-    def _warn_if_never_steady(self, changes: Changes) -> None:
-        now = time.monotonic()
-        self._unsteady_since = min(self._unsteady_since, now)
-        if now - self._unsteady_since > _WARN_AFTER:
-            self._unsteady_since = now
+    def _warn_if_held_back(self, changes: Changes) -> None:
+        if time.monotonic() - self._whole_at[changes] > _WARN_AFTER and _has_changed(changes, self._whole[changes]):
+            self._whole_at[changes] = math.inf
             _log.warning(
-                "table %r is not being published, because its weights keep changing outside any step: "
-                "put each update inside `with mirror.step():`",
+                "the newest weights of table %r wait for the next step or flush, because nothing says that they are "
+                "whole: put each update inside `with mirror.step():`, or call mirror.mark after it",
                 changes.table.name,
             )
+
+
+def _snapshot(changes: Changes) -> Snapshot:
+    return cast(DenseSource, changes.source).snapshot()
+
+
+def _has_changed(changes: Changes, snapshot: Snapshot) -> bool:
+    return changes.source.read(_LAYER).tobytes() != snapshot.read().tobytes()
 
 
 def _most_rows(changes: Changes) -> int:

@@ -89,11 +89,12 @@ class TrackerMirror(Mirror):
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
         """Put a batch's forward pass, backward pass and optimizer step inside one."""
-        self._begin_step()
+        self._begin_step(begins_update=not self._open_steps)
         self._open_steps += 1
-        cut_short = False
+        finished = cut_short = False
         try:
             yield
+            finished = True
         except (SystemExit, KeyboardInterrupt):
             cut_short = True  # The step then lasts until the next step or flush, so that no half of it is copied.
             raise
@@ -103,13 +104,13 @@ class TrackerMirror(Mirror):
                 self._mark_step()
             finally:
                 if not cut_short:
-                    self._end_step()
+                    self._end_step(ends_update=finished and not self._open_steps)
 
-    def flush(self, timeout: float | None = 60) -> None:
+    def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
         for owner, name, addresses in self._shards:
             if _addresses(owner, name) != addresses:
                 raise ValueError(f"table {name!r} was moved or sharded anew: attach a new mirror")
-        super().flush(timeout)
+        return super()._flush(timeout, leaving)
 
     def _stop(self, linger: float) -> None:
         _mirrors[self._tracker] = [mirror for mirror in _mirrors[self._tracker] if mirror is not self]

@@ -149,7 +149,6 @@ def test_load_dense_takes_no_weights_of_another_layout_while_the_table_is_resize
         time.sleep(0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="journal/bug-half-a-hand-edit.md")
 def test_an_edit_by_hand_that_pauses_is_not_published_half_done(publisher):
     tower, mixed = nn.Linear(4, 4), threading.Event()
 

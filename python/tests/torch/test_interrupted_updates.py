@@ -207,7 +207,6 @@ def test_an_update_begins_with_its_first_optimizer_after_an_unusual_step(publish
     assert last_beginnings(publisher, skipped, by_hand, set_to_none) == [True, False] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnUpdateError, reason="journal/bug-between-two-optimizers.md")
 def test_an_update_begins_with_its_first_optimizer_though_gradients_are_zeroed_in_place(publisher):
     if last_beginnings(publisher, skipped=0, by_hand=False, set_to_none=False) != [True, False] * 2:
         raise HalfAnUpdateError
@@ -234,7 +233,6 @@ def last_beginnings(publisher, skipped, by_hand, set_to_none):
     return beginnings[-4:]
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnUpdateError, reason="journal/bug-between-two-optimizers.md")
 def test_a_signal_between_two_optimizers_publishes_no_half_update(publisher):
     tower = make_tower()
     first, second = split(tower)

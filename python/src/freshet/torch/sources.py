@@ -73,7 +73,7 @@ class Layers:
         self._table, self._module, self._mirrored = table, module, mirrored
         self.layout = Layout(module, mirrored)
         self.layout.check(f"the module for table {table!r}")
-        self.dimension = self.layout.size
+        self.dimension, self._shapes = self.layout.size, [tensor.shape for tensor in self.layout.tensors]
 
     def count_rows(self) -> int:
         if Layout(self._module, self._mirrored).digest != self.layout.digest:
@@ -85,8 +85,10 @@ class Layers:
         return 1
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
-        # A tensor that NumPy has seen can never be resized, so it sees only copies.
-        return np.concatenate([as_numpy(tensor.detach().clone()).ravel() for tensor in self._tensors()])[np.newaxis]
+        return self.snapshot().read()
+
+    def snapshot(self) -> "LayersSnapshot":
+        return LayersSnapshot(self)
 
     def revision(self) -> Revision:
         tensors = self._tensors()
@@ -94,6 +96,35 @@ class Layers:
 
     def _tensors(self) -> list[torch.Tensor]:
         return Layout(self._module, self._mirrored).tensors
+
+
+class LayersSnapshot:
+    """Copies of a module's tensors. NumPy sees only these, since a tensor that it has seen can never be resized."""
+
+    def __init__(self, layers: Layers) -> None:
+        self._layers = layers
+        self._copies = [tensor.detach().clone() for tensor in layers._tensors()]
+
+    def read(self) -> NDArray[np.float32]:
+        what = f"the module for table {self._layers._table!r}"
+        for copy in self._copies:
+            check_plain(copy, f"a tensor of {what}")
+        if [copy.shape for copy in self._copies] != self._layers._shapes:
+            raise ValueError(f"{what} has gained, lost or reshaped a tensor: attach a new mirror")
+        return np.concatenate([as_numpy(copy).ravel() for copy in self._copies])[np.newaxis]
+
+    def has_the_parameters(self) -> bool:
+        tensors = self._layers._tensors()
+        return len(tensors) == len(self._copies) and all(
+            _is_equal(tensor.detach(), copy)
+            for tensor, copy in zip(tensors, self._copies, strict=True)
+            if isinstance(tensor, nn.Parameter) or tensor.requires_grad  # A scripted module's may be plain tensors.
+        )
+
+
+def _is_equal(tensor: torch.Tensor, copy: torch.Tensor) -> bool:
+    """NaN equals itself here, so that a model which has diverged is read, and refused."""
+    return tensor.shape == copy.shape and torch.allclose(tensor, copy.to(tensor), rtol=0, atol=0, equal_nan=True)
 
 
 def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, LayoutRow]:

@@ -16,6 +16,7 @@ from freshet.changes import Changes
 from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
 from freshet.torch.sources import some_thread_is_loading, track_embedding, track_layers
+from freshet.torch.updates import SplitUpdate
 
 _Embedding = nn.Embedding | nn.EmbeddingBag
 _Hook = TypeVar("_Hook", bound=Callable[..., None])
@@ -67,7 +68,8 @@ def attach(
         initial=initial,
         on_published=on_published,
     )
-    mirror._follow(listed, list(modules.values()), embeddings)
+    dense = {changes.table.name: modules[changes.table.name] for changes in layouts}
+    mirror._follow(listed, list(modules.values()), embeddings, dense)
     return mirror
 
 
@@ -81,7 +83,7 @@ class OptimizerMirror(Mirror):
 
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
-        """Put an update that no optimizer makes inside one, so that half of it is never published."""
+        """Put an update inside one, if it is more than the steps of optimizers, so that it is published whole."""
         self._begin_step(begins_update=self._begins_update(None))
         self._open_steps += 1
         try:
@@ -91,13 +93,23 @@ class OptimizerMirror(Mirror):
             for _, changes in self._embeddings:
                 changes.suspect_all()
         if not self._open_steps:  # As with an optimizer, a step that raises lasts until the next step or flush.
-            self._end_step()
+            self._end_step(ends_update=not self._is_mid_update())
+
+    def _is_mid_update(self) -> bool:
+        return any(update.stepped for update in self._updates)
+
+    def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
+        """A backward pass inside a step, as from a closure, belongs to that step."""
+        if weight in update.stepped and not self._stepping:
+            update.end()
+            self._steppers.clear()
 
     def _begins_update(self, stepper: Optimizer | None) -> bool:
         """Whether a step, which is by hand for None, is the first of several that update the model together.
 
         The one that leads always is. Another is if it has stepped in this update already. The first to step since
         attach leads, until a backward pass comes between its step and another's, as when GradScaler skipped that one.
+        None is while a dense module has had only some of its steps.
         """
         if self._stepping:
             return False
@@ -108,7 +120,7 @@ class OptimizerMirror(Mirror):
             del self._steppers[1:]
         if stepper not in self._steppers:
             self._steppers.append(stepper)
-        return begins
+        return begins and not self._is_mid_update()
 
     def _follows_a_backward_pass(self) -> bool:
         """Whether the first optimizer of this update has only new gradients. Those zeroed in place never look new."""
@@ -119,13 +131,18 @@ class OptimizerMirror(Mirror):
         return bool(gradients) and not any(hasattr(gradient, _USED) for gradient in gradients)
 
     def _follow(
-        self, optimizers: list[Optimizer], modules: list[nn.Module], embeddings: list[tuple[_Embedding, Changes]]
+        self,
+        optimizers: list[Optimizer],
+        modules: list[nn.Module],
+        embeddings: list[tuple[_Embedding, Changes]],
+        dense: Mapping[str, nn.Module],
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
         self._steppers: list[Optimizer | None] = []  # the one that leads, and those of this update
         self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
         self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
         self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
+        self._updates: list[SplitUpdate] = []  # one for each dense table
         self._hooks = contextlib.ExitStack()
         try:
             for optimizer in optimizers:
@@ -134,6 +151,10 @@ class OptimizerMirror(Mirror):
                     self._hooks.enter_context(optimizer.register_step_post_hook(self._after))
                 elif not isinstance(optimizer, Optimizer):
                     raise TypeError(f"got a {type(optimizer).__name__} among the optimizers: give only optimizers")
+            for table, module in dense.items():
+                mirrored = [embedding for embedding, _ in embeddings]
+                self._updates.append(SplitUpdate(table, module, mirrored, optimizers, self._note_gradient))
+                self._hooks.callback(self._updates[-1].close)
             # A wrapper may take hooks and never call them, and the optimizer inside it is not listed.
             _hook_all_optimizers()
             _open_mirrors.append(self)
@@ -163,6 +184,9 @@ class OptimizerMirror(Mirror):
 
     @_untraced
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        if not self._stepping:
+            for update in self._updates:
+                update.before(optimizer)
         self._begin_step(begins_update=self._begins_update(optimizer))
         if not self._is_inner_step():
             self._stepper, self._call = optimizer, next(_step_calls(), None)
@@ -175,6 +199,9 @@ class OptimizerMirror(Mirror):
     def _after(self, optimizer: Optimizer, *_: object) -> None:
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
         try:
+            if not self._open_steps or self._is_mid_update():  # A block that began an update holds all of it.
+                for update in self._updates:
+                    update.after(optimizer)
             if len(self._listed) > 1:
                 for used in _gradients(optimizer):
                     setattr(used, _USED, True)
@@ -193,7 +220,7 @@ class OptimizerMirror(Mirror):
             if not self._is_inner_step():
                 self._stepper = self._call = None
                 if not self._open_steps:
-                    self._end_step()
+                    self._end_step(ends_update=not self._is_mid_update())
 
     def _is_inner_step(self) -> bool:
         """Whether the hook is for a step inside another, which may go on to change weights, as Lookahead does."""

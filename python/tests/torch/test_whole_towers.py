@@ -1,0 +1,278 @@
+"""A dense table is published only as the trainer had it between two updates."""
+
+import contextlib
+import functools
+import signal
+import sys
+import threading
+import time
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn, optim
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+
+import freshet.mirror
+import freshet.torch
+from freshet import FreshetError
+from freshet.local import Cluster
+
+QUICKLY = {"every": 0.01, "dense_every": 0.01}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "normed")]
+    with Cluster([*tables, {"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
+        yield cluster
+
+
+class Tower(nn.Module):
+    """After n whole updates at a rate of 1, all its weights are n."""
+
+    def __init__(self):
+        super().__init__()
+        self.matrix, self.vector = nn.Parameter(torch.zeros(4, 4)), nn.Parameter(torch.zeros(4))
+
+    def forward(self, scale: torch.Tensor):
+        return -scale * (self.matrix.sum() + self.vector.sum())
+
+
+def backward(tower):
+    tower.zero_grad(set_to_none=False)
+    tower(torch.ones(())).backward()
+
+
+def split(tower):
+    return [optim.SGD([weight], lr=1) for weight in tower.parameters()]
+
+
+def attach(publisher, optimizers, modules, **options):
+    """Also returns the set of weights in each batch that has been published."""
+    seen = []
+    note = lambda batch, _: seen.append(set(freshet.decode(batch.table.format, batch.values).flat))  # noqa: E731
+    return freshet.torch.attach(publisher, optimizers, modules, on_published=note, **options), seen
+
+
+def let_a_round_pass(mirror):
+    """Returns once the mirror's thread has begun and ended a round with the dense tables."""
+    rounds, real = threading.Semaphore(0), mirror._round
+
+    def count(**kind):
+        whole = real(**kind)
+        if kind["with_dense"]:
+            rounds.release()
+        return whole
+
+    mirror._round = count
+    assert rounds.acquire(timeout=60)
+    del mirror._round
+
+
+@pytest.mark.parametrize("finish", ["mark", "step", "flush"])
+def test_an_edit_by_hand_waits_until_the_trainer_says_that_it_is_whole(
+    publisher, eventually, monkeypatch, caplog, finish
+):
+    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)
+    tower = Tower()
+    optimizer = optim.SGD(tower.parameters())
+    mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
+    with mirror:
+        optimizer.step()
+        tower.matrix.data += 1
+        let_a_round_pass(mirror)
+        assert "wait for the next step or flush" in caplog.text
+        tower.vector.data += 1
+        {"mark": lambda: mirror.mark("tower"), "step": optimizer.step, "flush": mirror.flush}[finish]()
+        eventually(lambda: seen[-1] == {1})
+    assert seen == [{0}, {1}]
+
+
+def test_an_idle_trainers_last_update_is_published_though_statistics_have_moved_since(publisher, eventually):
+    tower = nn.Sequential(Tower(), nn.BatchNorm1d(2, affine=False))
+    optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"normed": tower}, **QUICKLY)
+    with mirror:
+        backward(tower[0])
+        for optimizer in optimizers:
+            optimizer.param_groups[0]["lr"] = 7
+            optimizer.step()
+        tower[1](torch.randn(4, 2))
+        eventually(lambda: seen[-1:] == [{0, 1, 7}])
+
+
+def test_weights_that_are_clipped_after_each_step_are_published_clipped(publisher, monkeypatch):
+    monkeypatch.setattr(freshet.mirror, "_STILL", 30)  # On a busy machine, this thread may be held up before it clips.
+    tower = Tower()
+    optimizer = optim.SGD(tower.parameters(), lr=1.5)
+    mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
+    with mirror:
+        while len(seen) < 5:
+            backward(tower)
+            optimizer.step()
+            time.sleep(0.002)
+            for weight in tower.parameters():
+                weight.data.floor_()
+    assert all(len(values) == 1 and min(values) % 1 == 0 for values in seen)
+
+
+@pytest.fixture
+def process_group(tmp_path):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("GLOO_SOCKET_IFNAME", "lo0" if sys.platform == "darwin" else "lo")
+        dist.init_process_group("gloo", init_method=f"file://{tmp_path}/store", rank=0, world_size=1)
+    yield
+    dist.destroy_process_group()
+
+
+WRAPPERS = {
+    "plain": lambda tower: tower,
+    "ddp": functools.partial(nn.parallel.DistributedDataParallel, gradient_as_bucket_view=True),
+    "script": torch.jit.script,
+    "trace": lambda tower: torch.jit.trace(tower, torch.ones(())),
+    "compile": functools.partial(torch.compile, backend="aot_eager"),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.usefixtures("process_group")
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_no_pause_between_two_optimizers_lets_half_an_update_out(publisher, eventually, wrapper):
+    """They step in another order than they are listed in, and the first skips its first step."""
+    tower = WRAPPERS[wrapper](Tower())
+    second, first = split(tower)
+    mirror, seen = attach(publisher, [second, first], {"tower": tower}, **QUICKLY)
+    with mirror:
+        tower(torch.zeros(())).backward()
+        second.step()
+        for _ in range(2):
+            backward(tower)
+            for optimizer in (first, second):
+                optimizer.step()
+                let_a_round_pass(mirror)
+        eventually(lambda: seen[-1] == {2})
+    assert seen == [{0}, {1}, {2}]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.usefixtures("process_group")
+@pytest.mark.parametrize("when", ["before", "after"])
+@pytest.mark.parametrize(
+    "shard", [fully_shard, functools.partial(FullyShardedDataParallel, device_id=torch.device("cpu"))]
+)
+def test_a_tower_that_fsdp_shards_is_refused(publisher, shard, when):
+    tower = Tower()
+    if when == "before":
+        tower = shard(tower)
+        with pytest.raises(ValueError, match="the module for table"):
+            attach(publisher, split(tower), {"tower": tower})
+        return
+    mirror, _ = attach(publisher, [], {"tower": tower}, every=3600)
+    mirror.flush()
+    shard(tower)
+    with pytest.raises(ValueError, match="the module for table"):
+        mirror.close()
+
+
+def test_an_optimizer_that_seldom_steps_holds_back_only_the_last_update(publisher):
+    tower = Tower()
+    often, seldom = split(tower)
+    mirror, seen = attach(publisher, [often, seldom], {"tower": tower}, every=3600)
+    with contextlib.suppress(SystemExit), mirror:
+        for _ in range(5):
+            backward(tower)
+            often.step()
+        raise SystemExit
+    assert seen[-1] == {0, 4}
+
+
+@pytest.mark.parametrize("in_a_step", [False, True])
+@pytest.mark.parametrize("how", ["inside the backward pass", "with no backward pass"])
+def test_steps_that_cannot_be_told_apart_are_refused_outside_a_step_of_the_mirror(publisher, how, in_a_step):
+    tower = Tower()
+    optimizers = split(tower)
+    backward(tower)
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=3600)
+    refused = contextlib.nullcontext() if in_a_step else pytest.raises(ValueError, match=how)
+    with refused, mirror, mirror.step() if in_a_step else contextlib.nullcontext():
+        if how == "with no backward pass":
+            for optimizer in reversed(optimizers):
+                optimizer.step()
+        else:
+            for weight, optimizer in zip(tower.parameters(), optimizers, strict=True):
+                weight.register_post_accumulate_grad_hook(lambda _, optimizer=optimizer: optimizer.step())
+            backward(tower)
+    assert seen[-1] == {1} if in_a_step else seen in ([], [{0}])
+
+
+@pytest.fixture
+def interrupt():
+    def interrupt(handler):
+        signal.signal(signal.SIGUSR1, handler)
+        signal.raise_signal(signal.SIGUSR1)
+
+    before = signal.getsignal(signal.SIGUSR1)
+    yield interrupt
+    signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("action", ["close", "flush", "exit"])
+@pytest.mark.parametrize("where", ["optimizer", "block", "between_optimizers", "by_hand"])
+def test_a_signals_handler_publishes_no_half_update(publisher, interrupt, where, action):
+    tower = Tower()
+    first, second = split(tower)
+    mirror, seen = attach(publisher, [first, second], {"tower": tower}, every=3600)
+
+    def handle(*_):
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        sys.exit() if action == "exit" else getattr(mirror, action)()
+
+    def train():
+        backward(tower)
+        first.step()
+        second.step()
+        mirror.flush()
+        if where == "optimizer":
+            second.register_step_pre_hook(lambda *_: interrupt(handle))
+        with mirror.step() if where == "block" else contextlib.nullcontext():
+            tower.matrix.data.add_(1) if where == "by_hand" else first.step()
+            second.step() if where == "optimizer" else interrupt(handle)
+
+    with pytest.raises(SystemExit if action == "exit" else FreshetError), mirror:
+        train()
+    assert seen[-1] == {1}
+
+
+@pytest.mark.parametrize("action", ["close", "exit"])
+def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action):
+    tower = Tower()
+    optimizer = optim.SGD(tower.parameters(), lr=1)
+    mirror, seen = attach(publisher, optimizer, {"tower": tower}, every=3600)
+
+    def handle(number, frame):
+        del number, frame
+        sys.exit() if action == "exit" else mirror.close()
+
+    with contextlib.suppress(SystemExit), mirror:
+        backward(tower)
+        optimizer.step()
+        interrupt(handle)
+    assert seen[-1] == {1}
+    mirror.close()
+
+
+class HalfAnEditError(Exception):
+    """Only this counts as the expected failure."""
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-a-row-by-hand.md")
+def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them(publisher):
+    users = nn.Embedding.from_pretrained(torch.zeros(1, 8))
+    mirror, seen = attach(publisher, [], {"users": users}, **QUICKLY)
+    with mirror:
+        users.weight[0, :4] = 1
+        let_a_round_pass(mirror)
+        users.weight[0, 4:] = 1
+    if {0, 1} in seen:
+        raise HalfAnEditError
