@@ -281,6 +281,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
 - [Rows that a mirror sent can land after it was left in a long outage](bug-sent-row-lands-late.md) (open)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
+- [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)

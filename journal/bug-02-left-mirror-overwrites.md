@@ -12,8 +12,8 @@ Parts that are queued but not on a stream are dropped. Joining the thread would 
 can wait without end. Another writer's publishes are not ordered with these, so leaving also waits up to 10 s for the parts
 that are on a stream.
 
-**What is left.** If the origin is away for longer, a part that was sent [may still land](bug-sent-row-lands-late.md) after a publish of
-*another* writer, as any publish that timed out may. The mirror logs a warning then.
+**What was left.** If the origin was away for longer, a part that was sent could still land after a publish of
+*another* writer. [Parts now expire](bug-sent-row-lands-late.md).
 
 **Tests.** `test_a_mirror_that_was_left_writes_nothing_over_a_later_publish`,
 `test_a_mirror_that_was_left_in_an_outage_writes_over_no_later_publish`, `test_a_close_that_timed_out_writes_over_no_later_publish`.

@@ -15,4 +15,4 @@ part has landed or never will. Leaving waits up to 10 s for those answers, and w
 **Tests.** `test_a_row_that_a_paused_node_holds_is_cancelled`, `test_a_mirror_warns_of_a_row_that_it_could_not_cancel`.
 
 **Cost.** An empty entry in the log for each cancelled part. Leaving by an error now waits for an election, if there is one.
-If the origin cannot be reached for all of the 10 s, [the bug remains](bug-sent-row-lands-late.md).
+If the origin cannot be reached for all of the 10 s, [an expiry takes over](bug-sent-row-lands-late.md).

@@ -397,6 +397,10 @@ type PublishToGroupRequest struct {
 	// For pipelining: publish only if this earlier sequence has been published,
 	// and otherwise fail with ABORTED.
 	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, the leader puts the request in its log only if this is a reading of its own clock that has yet to pass.
+	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
+	// So once the time has passed, the request can never land over a publish that begins afterwards.
+	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
 	PassOn        bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
@@ -462,6 +466,13 @@ func (x *PublishToGroupRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *PublishToGroupRequest) GetExpires() *ClockReading {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
 func (x *PublishToGroupRequest) GetPassOn() bool {
 	if x != nil {
 		return x.PassOn
@@ -479,7 +490,9 @@ type PublishToGroupResponse struct {
 	// For each of unchanged, the older version that the row keeps.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
 	// The request's stamp.sequence. A node of an earlier release leaves it 0.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The leader's clock as it answered. A node of an earlier release gives none, and ignores expires.
+	Now           *ClockReading `protobuf:"bytes,5,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +555,67 @@ func (x *PublishToGroupResponse) GetSequence() uint64 {
 	return 0
 }
 
+func (x *PublishToGroupResponse) GetNow() *ClockReading {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+// ClockReading is a time on the monotonic clock of one origin process.
+type ClockReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that the process drew at its start.
+	Clock         uint64 `protobuf:"fixed64,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Milliseconds  uint64 `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ClockReading) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *ClockReading) GetMilliseconds() uint64 {
+	if x != nil {
+		return x.Milliseconds
+	}
+	return 0
+}
+
 type WatchLeadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number, the same on all of one client's watches. With it a node
@@ -553,7 +627,7 @@ type WatchLeadersRequest struct {
 
 func (x *WatchLeadersRequest) Reset() {
 	*x = WatchLeadersRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	mi := &file_freshet_v1_publish_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +639,7 @@ func (x *WatchLeadersRequest) String() string {
 func (*WatchLeadersRequest) ProtoMessage() {}
 
 func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	mi := &file_freshet_v1_publish_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +652,7 @@ func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchLeadersRequest) GetClient() uint64 {
@@ -608,7 +682,7 @@ type WatchLeadersResponse struct {
 
 func (x *WatchLeadersResponse) Reset() {
 	*x = WatchLeadersResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +694,7 @@ func (x *WatchLeadersResponse) String() string {
 func (*WatchLeadersResponse) ProtoMessage() {}
 
 func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +707,7 @@ func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchLeadersResponse) GetTerms() map[uint32]uint64 {
@@ -684,7 +758,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +770,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +783,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetTable() string {
@@ -747,7 +821,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +833,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +846,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetVersions() []uint64 {
@@ -825,18 +899,23 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"-\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x06R\bversions\"\xab\x01\n" +
+	"\bversions\x18\x01 \x03(\x06R\bversions\"\xdf\x01\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x17\n" +
-	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\x9b\x01\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
+	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x17\n" +
+	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\xc7\x01\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
 	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"-\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12*\n" +
+	"\x03now\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"H\n" +
+	"\fClockReading\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\"\n" +
+	"\fmilliseconds\x18\x02 \x01(\x04R\fmilliseconds\"-\n" +
 	"\x13WatchLeadersRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\"\xed\x04\n" +
 	"\x14WatchLeadersResponse\x12A\n" +
@@ -888,7 +967,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -898,42 +977,45 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*PublishResponse)(nil),        // 5: freshet.v1.PublishResponse
 	(*PublishToGroupRequest)(nil),  // 6: freshet.v1.PublishToGroupRequest
 	(*PublishToGroupResponse)(nil), // 7: freshet.v1.PublishToGroupResponse
-	(*WatchLeadersRequest)(nil),    // 8: freshet.v1.WatchLeadersRequest
-	(*WatchLeadersResponse)(nil),   // 9: freshet.v1.WatchLeadersResponse
-	(*ReadRequest)(nil),            // 10: freshet.v1.ReadRequest
-	(*ReadResponse)(nil),           // 11: freshet.v1.ReadResponse
-	nil,                            // 12: freshet.v1.WatchLeadersResponse.TermsEntry
-	nil,                            // 13: freshet.v1.WatchLeadersResponse.GridsEntry
-	nil,                            // 14: freshet.v1.WatchLeadersResponse.ReachedEntry
-	nil,                            // 15: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	(*Grid)(nil),                   // 16: freshet.v1.Grid
+	(*ClockReading)(nil),           // 8: freshet.v1.ClockReading
+	(*WatchLeadersRequest)(nil),    // 9: freshet.v1.WatchLeadersRequest
+	(*WatchLeadersResponse)(nil),   // 10: freshet.v1.WatchLeadersResponse
+	(*ReadRequest)(nil),            // 11: freshet.v1.ReadRequest
+	(*ReadResponse)(nil),           // 12: freshet.v1.ReadResponse
+	nil,                            // 13: freshet.v1.WatchLeadersResponse.TermsEntry
+	nil,                            // 14: freshet.v1.WatchLeadersResponse.GridsEntry
+	nil,                            // 15: freshet.v1.WatchLeadersResponse.ReachedEntry
+	nil,                            // 16: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	(*Grid)(nil),                   // 17: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
 	3,  // 0: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 1: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
 	3,  // 2: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 3: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
-	12, // 4: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	13, // 5: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	14, // 6: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	15, // 7: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	16, // 8: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	16, // 9: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 10: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 11: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 12: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	8,  // 13: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	10, // 14: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 15: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 16: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	7,  // 17: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	9,  // 18: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	11, // 19: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 4: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
+	8,  // 5: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	13, // 6: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	14, // 7: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	15, // 8: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	16, // 9: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	17, // 10: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	17, // 11: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 12: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 13: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 14: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	9,  // 15: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	11, // 16: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 17: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 18: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	7,  // 19: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	10, // 20: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	12, // 21: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -948,7 +1030,7 @@ func file_freshet_v1_publish_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

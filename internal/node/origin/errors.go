@@ -26,7 +26,7 @@ func asStatus(err error) error {
 		code = codes.ResourceExhausted
 	case errors.Is(err, ledger.ErrFenced):
 		code = codes.FailedPrecondition
-	case errors.Is(err, ledger.ErrEarly):
+	case errors.Is(err, ledger.ErrEarly), errors.Is(err, errExpired):
 		code = codes.Aborted
 	case errors.Is(err, ledger.ErrLate):
 		code = codes.OutOfRange

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -80,13 +81,20 @@ func (in *intake) admit(ctx context.Context, bytes int) (release func(), err err
 
 // propose puts an entry into a group that this node leads. Unless it fails, done is called once.
 func (o *origin) propose(ctx context.Context, number int, entry []byte, done func(version uint64, err error)) error {
+	return o.proposeBefore(ctx, nil, number, entry, done)
+}
+
+// proposeBefore is propose for an entry that may expire.
+func (o *origin) proposeBefore(ctx context.Context, expires *freshetv1.ClockReading, number int, entry []byte, done func(version uint64, err error)) error {
 	release, err := o.intake.admit(ctx, len(entry))
 	if err != nil {
 		return err
 	}
 	for waited := time.Duration(0); ; waited += busyPause {
 		o.groups.do(func(node *group.Node, now time.Duration) {
-			err = node.Propose(now, number, entry, func(version uint64, err error) { release(); done(version, err) })
+			if err = checkExpiry(expires, now); err == nil {
+				err = node.Propose(now, number, entry, func(version uint64, err error) { release(); done(version, err) })
+			}
 		})
 		if !errors.Is(err, group.ErrBusy) || waited >= busyPatience || ctx.Err() != nil {
 			break

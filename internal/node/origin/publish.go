@@ -65,11 +65,14 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 			err := asStatus(result.err)
 			o.metrics.refused.WithLabelValues(status.Code(err).String()).Inc()
 			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(result.sequence, 10)))
+			if errors.Is(result.err, errExpired) {
+				stream.SetTrailer(metadata.Pairs(clockTrailer, trailerAt(clock.Now())))
+			}
 			return err
 		}
 		answer := &freshetv1.PublishToGroupResponse{
 			Version: result.version, Unchanged: result.unchanged.Positions, UnchangedVersions: result.unchanged.Versions,
-			Sequence: result.sequence,
+			Sequence: result.sequence, Now: readingAt(clock.Now()),
 		}
 		if err := stream.Send(answer); err != nil {
 			return err
@@ -121,7 +124,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	o.rescuing[request.Group].RLock()
 	defer o.rescuing[request.Group].RUnlock()
 	sequence := request.Stamp.GetSequence()
-	return o.propose(ctx, int(request.Group), entry, func(version uint64, err error) {
+	return o.proposeBefore(ctx, request.Expires, int(request.Group), entry, func(version uint64, err error) {
 		answer := published{outcome: outcome{version, err}, sequence: sequence}
 		if err == nil {
 			answer.unchanged = o.ledgers[request.Group].Unchanged()

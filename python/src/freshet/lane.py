@@ -14,7 +14,7 @@ from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.interrupts import Condition
 from freshet.leaders import Leaders
 from freshet.node import Node
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows
+from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishToGroupResponse, Rows
 
 #: Below the 64 that the origin remembers, so a retry is always recognised.
 _SEQUENCES = 32
@@ -23,6 +23,8 @@ _RETRY_PAUSE = 0.025
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
 _PATIENCE = 10.0
+#: The least that a leader's clock advances in a second of this machine's.
+_SLOWEST_CLOCK = 0.99
 
 
 class Answer:
@@ -78,6 +80,8 @@ class Part:
         self.sequence = 0
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
+        #: By when every copy that was sent has expired, if it can be withdrawn.
+        self.expired_at = -math.inf
         self.answer = Answer()
 
     def unwanted(self) -> Exception | None:
@@ -97,7 +101,7 @@ class _Cancellation(Part):
         rows = Rows(table=part.request.rows.table)
         request = PublishToGroupRequest(group=part.request.group, stamp=part.request.stamp, rows=rows)
         super().__init__(request, 0, math.inf, part.withdrawn)
-        self.sequence, self.was_sent = part.sequence, True
+        self.sequence, self.was_sent, self.expired_at = part.sequence, True, part.expired_at
 
     def unwanted(self) -> None:
         return None
@@ -125,6 +129,7 @@ class Lane:
         self._sequence = 0  # the last one given out
         self._patience = _PATIENCE
         self._owed_since = math.inf  # when the current stream began to owe its next answer
+        self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
         self._closed = False
         self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
         self._thread.start()
@@ -153,14 +158,18 @@ class Lane:
             self._changed.notify_all()
 
     def settle(self, withdrawn: threading.Event, deadline: float) -> bool:
-        """Waits until no part that an event has withdrawn can land any more, and reports whether that is so."""
+        """Waits until no part that an event has withdrawn can land any more, and reports whether that is so.
 
-        def in_doubt() -> bool:
-            return any(part.withdrawn is withdrawn and part.was_sent for part in (*self._parts, *self._given_up))
+        If not, it returns only once they have expired, even after the deadline. They then land over no later publish.
+        """
+
+        def in_doubt() -> list[Part]:
+            return [part for part in (*self._parts, *self._given_up) if part.withdrawn is withdrawn and part.was_sent]
 
         with self._changed:
             self._changed.wait_for(lambda: self._closed or not in_doubt(), seconds_until(deadline))
-            return not in_doubt()
+            expired_at = max((part.expired_at for part in in_doubt()), default=-math.inf)
+            return self._changed.wait_for(lambda: not in_doubt(), seconds_until(expired_at))
 
     def close(self) -> None:
         """Gives up on all parts. The leaders must have been closed."""
@@ -198,6 +207,7 @@ class Lane:
                     return
                 self._publish(leader)
             except grpc.RpcError as error:
+                self._note_expiry(error)
                 if not transient(error):
                     self._refuse(error)
             with self._changed:  # The parts that are left go on a new stream.
@@ -240,11 +250,30 @@ class Lane:
                     # If a change of leader lost the part before, this one must not land and shut it out.
                     request.after = self._parts[self._sent - 1].sequence if self._sent else 0
                     self._parts[self._sent].was_sent = True
+                    self._set_expiry(self._parts[self._sent], request)
                     self._sent += 1
                     self._owed_since = min(self._owed_since, time.monotonic())
                     return request
                 self._changed.wait()
         return None
+
+    def _set_expiry(self, part: Part, request: PublishToGroupRequest) -> None:
+        """The leader's clock was at least at the reading when that came, so it is past the expiry by expired_at."""
+        if part.withdrawn and not isinstance(part, _Cancellation):
+            part.expired_at = max(part.expired_at, time.monotonic() + self._patience)
+            request.expires.CopyFrom(self._reading)
+            request.expires.milliseconds += int(1000 * _SLOWEST_CLOCK * (part.expired_at - self._read_at))
+
+    def _note_expiry(self, error: grpc.RpcError) -> None:
+        """Takes the time from a leader that found a part expired, or meant for another leader."""
+        for entry in error.trailing_metadata() or ():
+            if entry.key == "freshet-clock":
+                clock, milliseconds = map(int, entry.value.split())
+                with self._changed:
+                    if clock == self._reading.clock:  # The part was too slow.
+                        self._patience = max(self._patience, 2 * (time.monotonic() - self._owed_since))
+                    self._reading = ClockReading(clock=clock, milliseconds=milliseconds)
+                    self._read_at = time.monotonic()
 
     def _acknowledge(self, answer: PublishToGroupResponse) -> bool:
         """Gives an answer to the oldest part. Reports False if it is not that part's, because another was lost."""
@@ -254,6 +283,7 @@ class Lane:
             self._parts.pop(0).answer.set_result(answer)
             self._sent -= 1
             now = time.monotonic()
+            self._reading, self._read_at = answer.now, now
             self._patience = max(_PATIENCE, 2 * (now - self._owed_since))
             self._owed_since = now if self._sent else math.inf
             self._changed.notify_all()

@@ -255,7 +255,7 @@ class Mirror:
         """No row is queued after this, so none lands over a later one of the same publisher.
 
         Other writers are not ordered with it, so it waits linger seconds until the rows that are on their way have
-        landed or been cancelled.
+        landed or been cancelled, and after that until they have expired.
         """
         with self._changed:
             self._closed.set()

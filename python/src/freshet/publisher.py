@@ -201,13 +201,15 @@ class Publisher:
     def withdraw(self, withdrawn: threading.Event, timeout: float) -> bool:
         """Sets the event of some batches, and reports whether within the timeout none of their rows can land any more.
 
-        If not, it goes on cancelling those that were sent, for as long as the publisher is open.
+        If not, it also waits until those that were sent have expired, so that they land over no later publish of any
+        writer. It goes on cancelling them, for as long as the publisher is open.
         """
         withdrawn.set()
         for lane in self._lanes:
             lane.drop_withdrawn()
         deadline = time.monotonic() + timeout
-        return all(lane.settle(withdrawn, deadline) for lane in self._lanes)
+        settled = [lane.settle(withdrawn, deadline) for lane in self._lanes]
+        return all(settled)
 
     def _open(self, writer: str) -> Stamp:
         """Moves the writer to a new epoch in every group.

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 
 import grpc
 import numpy as np
@@ -17,7 +18,7 @@ from freshet.node import Node
 
 
 class OverwrittenError(Exception):
-    """Only this counts as the expected failure."""
+    pass
 
 
 @pytest.fixture(scope="module")
@@ -49,9 +50,14 @@ def leave(cluster, monkeypatch):
                 try:
                     return next(iter(real(node, iter(held[:1])))).version
                 except grpc.RpcError as error:
-                    if error.code() == grpc.StatusCode.ALREADY_EXISTS:
+                    if error.code() == grpc.StatusCode.ALREADY_EXISTS or has_expired(error):
                         return 0
         return None
+
+    def has_expired(error):
+        """On the clock that the request is meant for. Any other node refuses it too."""
+        readings = [entry.value.split() for entry in error.trailing_metadata() or () if entry.key == "freshet-clock"]
+        return any(int(clock) == held[0].expires.clock for clock, _ in readings)
 
     def leave(*, cut_off):
         monkeypatch.setattr(freshet.mirror, "_LINGER", 3 if cut_off else 60)
@@ -60,6 +66,8 @@ def leave(cluster, monkeypatch):
         with contextlib.suppress(ArithmeticError), freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)}):
             assert holding.wait(60)
             raise ArithmeticError
+        if not cut_off:  # so that only the cancellation can keep it out
+            held[0].ClearField("expires")
         return deliver
 
     monkeypatch.setattr(Node, "publish_to_group", hold)
@@ -85,7 +93,51 @@ def test_a_mirror_warns_of_a_row_that_it_could_not_cancel(leave, caplog):
     assert "may yet publish them" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=OverwrittenError, reason="journal/bug-sent-row-lands-late.md")
 def test_a_mirror_that_was_left_writes_over_no_publish_of_another_writer(leave, publisher, eventually):
     if overwrites(leave(cut_off=True), publisher, eventually):
         raise OverwrittenError
+
+
+def test_a_close_that_times_out_waits_until_its_rows_have_expired(publisher, monkeypatch):
+    holding, held, real = threading.Event(), [], Node.publish_to_group
+
+    def hold(node, requests):
+        def others():
+            for request in requests:
+                if request.stamp.writer == "hasty" and request.HasField("rows"):
+                    held.append((node, request))
+                    holding.set()
+                else:
+                    yield request
+
+        return real(node, others())
+
+    monkeypatch.setattr(Node, "publish_to_group", hold)
+    monkeypatch.setattr(freshet.lane, "_PATIENCE", 3)
+    with Publisher(publisher._leaders.addresses(), "hasty") as hasty:
+        mirror = freshet.torch.attach(hasty, [], {"users": nn.Embedding(1, 8)})
+        assert holding.wait(60)
+        with pytest.raises(TimeoutError):
+            mirror.close(timeout=0.01)
+        node, request = held[0]
+        with pytest.raises(grpc.RpcError, match="expires"):
+            next(iter(real(node, iter([request]))))
+
+
+@pytest.mark.parametrize("trouble", ["another leader's clock", "a slow path"])
+def test_a_row_that_is_refused_as_expired_goes_again(cluster, monkeypatch, trouble):
+    real = Node.publish_to_group
+
+    def delay(node, requests):
+        return real(node, (time.sleep(0.4 * request.HasField("expires")) or request for request in requests))
+
+    if trouble == "a slow path":
+        monkeypatch.setattr(Node, "publish_to_group", delay)
+        monkeypatch.setattr(freshet.lane, "_PATIENCE", 0.3)
+        monkeypatch.setattr(freshet.lane.Lane, "_stalled", lambda _: False)
+    with Publisher(cluster.origin_addresses, "troubled") as publisher:
+        for lane in publisher._lanes:
+            lane._reading.clock ^= trouble != "a slow path"
+        mirror = freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)})
+        mirror.close()
+    assert mirror.published == 1

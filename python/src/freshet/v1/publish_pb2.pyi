@@ -64,30 +64,42 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after", "pass_on")
+    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_FIELD_NUMBER: _ClassVar[int]
     PASS_ON_FIELD_NUMBER: _ClassVar[int]
     group: int
     rows: Rows
     stamp: Stamp
     after: int
+    expires: ClockReading
     pass_on: bool
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., pass_on: bool = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
-    __slots__ = ("version", "unchanged", "unchanged_versions", "sequence")
+    __slots__ = ("version", "unchanged", "unchanged_versions", "sequence", "now")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
     version: int
     unchanged: _containers.RepeatedScalarFieldContainer[int]
     unchanged_versions: _containers.RepeatedScalarFieldContainer[int]
     sequence: int
-    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ..., sequence: _Optional[int] = ...) -> None: ...
+    now: ClockReading
+    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
+
+class ClockReading(_message.Message):
+    __slots__ = ("clock", "milliseconds")
+    CLOCK_FIELD_NUMBER: _ClassVar[int]
+    MILLISECONDS_FIELD_NUMBER: _ClassVar[int]
+    clock: int
+    milliseconds: int
+    def __init__(self, clock: _Optional[int] = ..., milliseconds: _Optional[int] = ...) -> None: ...
 
 class WatchLeadersRequest(_message.Message):
     __slots__ = ("client",)
