@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import secrets
 import threading
 from collections.abc import Collection
 
@@ -130,7 +131,10 @@ class LayoutRow:
 
     def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
         """Returns once the origin lists the layout."""
+        pause = 0.0
         while not self._is_in(self._read(publisher, withdrawn)):
+            withdrawn.wait(secrets.SystemRandom().uniform(0, pause))  # Mirrors that start together fence each other.
+            pause = min(2 * pause + 0.1, 10)
             with contextlib.suppress(FencedError), publisher._open_another(_WRITER) as writer:
                 earlier = self._read(publisher, withdrawn)
                 if not self._is_in(earlier):
