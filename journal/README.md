@@ -242,10 +242,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
-- [`load_dense` can take weights of another layout while a table changes size](bug-layout-during-a-resize.md) (open)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
-- [An override loses the rows that only a damaged member's log has](bug-log-of-a-damaged-member.md) (open)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)
@@ -279,7 +277,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
-- [Rows that a mirror sent can land after it was left in a long outage](bug-sent-row-lands-late.md) (open)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
