@@ -210,7 +210,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
-- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
 - [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)
@@ -218,6 +217,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
+- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [Rows with chosen ids are one long step for digests and for a refill's checks](bug-crowded-range-is-one-step.md) (open)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
@@ -229,8 +229,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
-- [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
+- [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
@@ -242,12 +242,10 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
-- [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
+- [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
-- [A delete that a restored origin has lost is not made again](bug-lost-delete-is-not-made-again.md) (open)
-- [In a mesh, a relay with a lossy card gets its work back too soon](bug-lossy-relay-passes-its-probe.md) (open)
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
@@ -262,6 +260,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
+- [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md) (open)
@@ -270,15 +269,15 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
-- [A lookup that waits until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
+- [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
 - [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
-- [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
+- [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
-- [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
+- [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)

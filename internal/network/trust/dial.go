@@ -36,9 +36,7 @@ func Dial(role Role, address string, patience time.Duration, options ...grpc.Dia
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
-	}
-	if role == Origin {
-		defaults = append(defaults, giveUpIfUnacknowledged)
+		giveUpIfUnacknowledged,
 	}
 	connection, err := grpc.NewClient(Scheme+address, append(defaults, options...)...)
 	if err != nil {

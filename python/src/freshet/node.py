@@ -31,10 +31,11 @@ _OPTIONS = [
     ("grpc.max_reconnect_backoff_ms", 1000),
     # Otherwise a node that is dialled afresh would get the old connection, which may be dead.
     ("grpc.use_local_subchannel_pool", 1),
+    # gRPC sets TCP_USER_TIMEOUT to this timeout. After a long cut, TCP would not try again for up to two minutes. And
+    # where large packets are lost, the break shows an origin node that it has lost a publisher.
+    ("grpc.keepalive_time_ms", 600_000),
+    ("grpc.keepalive_timeout_ms", 5_000),
 ]
-# gRPC sets TCP_USER_TIMEOUT to this timeout. So a connection that loses its large packets breaks,
-# and the origin node, which sees that it has lost a publisher, hands over its groups.
-_ORIGIN_OPTIONS = [*_OPTIONS, ("grpc.keepalive_time_ms", 600_000), ("grpc.keepalive_timeout_ms", 5_000)]
 
 
 class Stream(Protocol[Answer_co]):
@@ -88,12 +89,11 @@ class Node:
             forks.opened(self)
 
     def dial(self) -> None:
-        options = _ORIGIN_OPTIONS if self.role == "origin" else _OPTIONS
         if self._credentials is None:
-            self._channel = grpc.insecure_channel(self.address, options)
+            self._channel = grpc.insecure_channel(self.address, _OPTIONS)
         else:  # A certificate names its node's role, and not its address.
             name = ("grpc.ssl_target_name_override", self._pin.server_name(self.role))
-            self._channel = grpc.secure_channel(self.address, self._credentials, [*options, name])
+            self._channel = grpc.secure_channel(self.address, self._credentials, [*_OPTIONS, name])
 
     def hang_up(self) -> None:
         self.hung_up = True
