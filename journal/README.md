@@ -233,6 +233,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
+- [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)

@@ -14,6 +14,8 @@ func (n *Node) SetChecked(group int) {
 	}
 }
 
+// learnChecked needs a member too. Without a log to compare, every answer seems to be of this node's history,
+// and the node would carry the word over to whichever history it joins later.
 func (g *group) learnChecked(h heard) {
-	g.checked = g.checked || h.ID != 0 && !h.Unchecked && !h.differs
+	g.checked = g.checked || g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs
 }
