@@ -38,5 +38,4 @@ Old and new took turns three times on a busy machine, with rows of 256 bytes, so
 
 **What we tried first** was to keep the seal in the log and in the entry on the wire. An older member would have skipped such entries without a word, in a rolling upgrade or after a rollback.
 
-**Still unchecked:** a batch until `Submit` has rounded and split it; a publish's stamp and importances until the entry is sealed;
-and the rows of a rescue inside the leader. An answer [now has a checksum](bug-flips-that-nothing-checks.md).
+**What it left** was a batch before it is split, a publish's stamp, a rescue's rows and answers. Those [have checks now](bug-flips-that-nothing-checks.md).

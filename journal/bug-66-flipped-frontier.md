@@ -26,5 +26,4 @@ Its host then said "not found" for 256 rows that had been published five minutes
 **Cost,** by arithmetic. 5 bytes for each of those messages, and none for a row. 16 bytes of memory for each mark, about 20 for each distinct floor, and 8 for each 256 spilled slots.
 Counting floors again is one pass over a backlog under the copy's lock, and happens only after a flip.
 
-**Still unchecked** are the rest of a feed's belief (which rows wait or are spilled, and the version that the receiver holds),
-and the times of pings, from which marks are counted back. One of those can make a mark look no newer than its arrival.
+**What it left** was the rest of a feed's belief, and the times of pings. Those [have checks now](bug-flips-that-nothing-checks.md).

@@ -14,5 +14,12 @@ It used to write the false version into the store under a good checksum, and rai
 It now flips the version of an arriving row, and also checks that the row is served at its true version in the end.
 
 **What it does not do.** A copy that does hold such a version under good checksums cannot be told from one that holds lost publishes, and is still refused.
+That is on purpose. The relay and the origin are then in the very state that they would be in if the version had been published, had reached the relay ahead of its mark,
+and the origin's running machines had been rolled back before the election. Mending the copy would there destroy the last copy of an acknowledged row. So the relay refuses, and `freshet status` names it:
+`TestARelayWithAVersionThatWasNeverIssuedRefusesAndIsNamedAfterAnElection`.
+
+What can be done is to leave one flip no way of planting such a version. Of the ways into a store, a list of deletes still had no checksum for its last step. Now it has:
+`TestDeletesWhoseVersionFlipsAfterTheirMessageWasCheckedRaiseNoCeiling`. There remains the moment, during a start, between the check of a checkpoint or a logged dense layer and the store.
+A flip there, and an election before the next mark, would cost that relay's partition until an operator acts. Its rows are not served meanwhile, since no sender has compared them.
 
 **Cost.** None beyond that of bug 63.

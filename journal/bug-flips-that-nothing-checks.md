@@ -2,6 +2,8 @@
 
 This is what the fixes of [bug 63](bug-63-flips-on-the-way.md) and [bug 66](bug-66-flipped-frontier.md) left.
 
+## Answers
+
 **How it showed.** A bit that flipped in an answer, after the host had checked the row and outside TLS, reached the ranker as a published value.
 An export would have saved such a row under good checksums.
 
@@ -24,3 +26,35 @@ and `test_a_read_asks_again_for_an_answer_that_is_damaged`.
 |---|---|---|
 | 1 row | 0.39, 0.77, 0.54, 0.54 | 0.41, 0.49, 0.59, 0.45 |
 | 1,000 rows | 5.8, 5.8, 6.1, 7.0 | 6.1, 5.7, 6.5, 6.3 |
+
+By itself, `BenchmarkSum` takes 69 ns for each such row, at each end.
+
+## The other places
+
+None of these had been seen to happen.
+
+| place | what a flip did | the check now | test |
+|---|---|---|---|
+| a rounded batch, before it is split | It was published. | Go sums each row as it is rounded. A Python `Batch` keeps a parity for each row. | `TestABitThatFlipsInARoundedBatchBeforeItIsSplitIsNoticed`, `test_a_batch_that_was_damaged_while_it_waited_is_not_published` |
+| a publish's stamp | A fenced trainer took its successor's epoch, or a writer's later publishes were all refused. | `Stamp.checksum`, which holds until the entry is sealed | `TestNoRequestThatWasDamagedOnItsWayPublishesARow`, `test_a_flipped_epoch_does_not_let_a_fenced_trainer_publish` |
+| a rescue's rows | They were published. | `RescueRequest.checksum`, likewise | the same, and `TestARescueIsSealedOnlyIfItsRowsAreThoseOfTheRequest` |
+| which rows a feed has waiting or spilled | The frontier stood still for good, or the node crashed, or a row was never sent. | a parity for each entry and each spilled batch, and each search is held to the entry that it finds | `TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired` |
+| a version at which the receiver is ahead | The frontier passed a row that was not sent. | kept twice | the same |
+| the last ping, and its arrival | Marks looked newer than they were. | kept twice | `TestAFlippedPingMakesNoMarkLookNewer` |
+
+A feed whose belief is damaged promises nothing, and its copy is repaired as for a damaged row. The feed then starts afresh, and its next comparison finds what the receiver lacks.
+A frontier that stood still is what [the random flips](random-flips.md) once showed, but nothing proves that this was the cause.
+The version that an entry says the receiver holds needs no check: it only goes into comparisons, where a wrong one is a difference.
+
+**Cost.** 9 bytes for each publish, which old nodes ignore, and one more hash of a rounded batch. A sender searches its backlog once more for each row. 8 bytes of memory for each 256 spilled slots.
+A repaired feed loses its bases, whose memory comes back only when the copy is closed. These times were not measured.
+A Python `Batch` whose arrays are edited after it was made is now refused.
+
+## What is still under no checksum
+
+These have no test, and no fix has been tried.
+
+- The client's own memory: a row while it is being rounded, an answer once it has been checked, and the rows of `freshet import` before it sends them.
+- The versions with which a publish is acknowledged, and its importances. Neither reaches a host as a value.
+- A ping's number while its frame is in a buffer. That can make a mark look newer by as long as the ping and its echo were under way.
+- A version between the check of a file and the store, during a start: see [bug 67](bug-67-flipped-version-and-election.md).

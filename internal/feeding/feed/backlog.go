@@ -27,7 +27,11 @@ type lack struct {
 	heldDeleted bool
 	// parity is that of floor and counted, from when the entry was added. It fills what would be padding.
 	parity uint8
+	// refParity is that of ref.
+	refParity uint8
 }
+
+func parityOfRef(ref priority.Ref) uint8 { return uint8(bits.OnesCount32(ref.Table^ref.Slot) % 2) }
 
 func (l *lack) currentParity() uint8 {
 	return uint8(bits.OnesCount64(uint64(l.floor)^uint64(l.counted)) % 2)
@@ -48,6 +52,8 @@ type backlog struct {
 	// orphans counts the entries of dropped tables that have yet to be swept away. Their slots name no row,
 	// or another. No search finds them, but they count among the rows, and their floors hold the frontier back.
 	orphans int
+	// damaged says that a flipped bit has made an entry, or the way to one, name another row; see Feed.damaged.
+	damaged bool
 }
 
 // slotsInMap bounds the pause in which a map is rebuilt.
@@ -66,6 +72,9 @@ func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ti
 // checked returns a copy of an entry. If a bit of its floor has flipped, that is zero.
 func (b *backlog) checked(ticket priority.Ticket) lack {
 	entry := *b.at(ticket)
+	if entry.refParity != parityOfRef(entry.ref) {
+		b.damaged = true
+	}
 	if entry.parity != entry.currentParity() {
 		entry.floor = 0
 	}
@@ -85,14 +94,18 @@ func (b *backlog) recountFloors() {
 // put stores an entry, and counts its floor.
 func (b *backlog) put(ticket priority.Ticket, entry lack) {
 	entry.counted = b.floors.Add(entry.floor)
-	entry.parity = entry.currentParity()
+	entry.parity, entry.refParity = entry.currentParity(), parityOfRef(entry.ref)
 	*b.at(ticket) = entry
 }
 
 // find returns priority.NoTicket for a row that is not waiting.
 func (b *backlog) find(ref priority.Ref) (priority.Ticket, bool) {
 	if m := b.mapOf(ref); m != nil {
-		return m.find(ref.Slot)
+		ticket, found := m.find(ref.Slot)
+		if !found || ticket < b.tickets.end() && b.tickets.isTaken(ticket) && b.at(ticket).ref == ref {
+			return ticket, found
+		}
+		b.damaged = true
 	}
 	return priority.NoTicket, false
 }
@@ -164,7 +177,9 @@ func (b *backlog) setBytes(ticket priority.Ticket, bytes int) {
 
 func (b *backlog) remove(ticket priority.Ticket) {
 	entry := b.at(ticket)
-	if b.isOrphan(ticket) {
+	if entry.refParity != parityOfRef(entry.ref) {
+		b.damaged = true
+	} else if b.isOrphan(ticket) {
 		b.orphans--
 	} else {
 		b.mapOf(entry.ref).remove(entry.ref.Slot)

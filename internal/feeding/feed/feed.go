@@ -38,8 +38,8 @@ type Feed struct {
 	delta  bool
 	eager  bool
 	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
-	// Our value is no base for those.
-	ahead map[rowName]row.Version
+	// Our value is no base for those. Each version is kept twice, since changes up to it are not recorded.
+	ahead map[rowName]frontier.Floor
 	// claimed is the frontier with which the receiver last subscribed. No comparison looks
 	// below it, so until ours has reached it, we do not know the receiver's older rows.
 	// It is kept twice, since changes at or below it are not recorded.
@@ -182,7 +182,21 @@ func (f *Feed) BacklogBelow(version row.Version) int {
 
 // Frontier returns the version up to which the receiver is believed to hold every change.
 func (f *Feed) Frontier() row.Version {
+	if f.damaged() {
+		return 0
+	}
 	return f.backlog.floors.Lowest(min(f.partition.Rows.Frontier, f.spill.lowest()))
+}
+
+// damaged reports whether a flipped bit may have made the feed lose track of a row. It then promises nothing,
+// and at the next step the copy is damaged too. Its repair ends every session, and has the feed start afresh.
+func (f *Feed) damaged() bool { return f.backlog.damaged || f.spill.damaged }
+
+// forgetAll leaves the feed like a new one, whose next comparison finds all that the receiver lacks. There must be no session.
+// Its bases are not released: a damaged entry could release another feed's.
+func (f *Feed) forgetAll() {
+	f.backlog, f.spill = backlog{}, spill{}
+	f.layers, f.walks, f.imitated = layerQueue{}, walks{}, nil
 }
 
 func (f *Feed) add(entry lack) priority.Ticket {
@@ -265,9 +279,9 @@ func (f *Feed) noteAhead(name rowName, version row.Version) {
 		return
 	}
 	if f.ahead == nil {
-		f.ahead = map[rowName]row.Version{}
+		f.ahead = map[rowName]frontier.Floor{}
 	}
-	f.ahead[name] = version
+	f.ahead[name] = frontier.NewFloor(version)
 }
 
 // enter adds and queues a row that has no base.

@@ -143,7 +143,7 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.at(s.feed.layers.first().ticket).ref
+		ref := s.feed.backlog.checked(s.feed.layers.first().ticket).ref
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
 	}

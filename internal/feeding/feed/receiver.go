@@ -196,11 +196,16 @@ func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
 	if err != nil {
 		return err
 	}
-	rows := make([]row.Row, len(gone.Keys))
+	rows, sums := make([]row.Row, len(gone.Keys)), make([]row.Sum, len(gone.Keys))
 	for i, key := range gone.Keys {
 		rows[i] = row.Row{Key: row.Key(key), Version: row.Version(gone.SenderFrontier)}
+		sums[i] = rows[i].Sum(table.ID())
 	}
-	r.apply(context, table, rows, nil, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
+	// The rows have checksums of their own now, so the message's is checked for the last time.
+	if gone.Checksum != 0 && gone.Checksum != sumOfGone(gone) {
+		return errMalformed
+	}
+	r.apply(context, table, rows, sums, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
 	r.applied++
 	return nil
 }

@@ -38,7 +38,8 @@ func (p *Partition) record(c *change) {
 
 func (f *Feed) record(c *change) {
 	name := rowName{c.ref.Table, c.new.Key}
-	ahead, isAhead := f.ahead[name]
+	noted, isAhead := f.ahead[name]
+	ahead := noted.Version()
 	if isAhead && ahead <= c.new.Version {
 		delete(f.ahead, name)
 	}

@@ -290,7 +290,7 @@ func (s *Sender) Idle() bool { return s.lacksOnlyBlocks() && !s.hasBlocksToSend(
 
 // lacksOnlyBlocks reports whether the receiver has been sent all that this copy holds, but for what is in the log.
 func (s *Sender) lacksOnlyBlocks() bool {
-	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0
+	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0 && !s.feed.damaged()
 }
 
 // HasNews reports whether a Progress is worth sending before the next ping: it would be the first to say

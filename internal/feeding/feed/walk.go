@@ -87,6 +87,10 @@ func (p *Partition) Step(now time.Duration) {
 	left := p.step
 	p.continueReleasing(&left)
 	for _, f := range p.feeds {
+		if f.damaged() {
+			p.Rows.MarkDamaged()
+			return
+		}
 		if f.backlog.floors.Damaged() {
 			f.backlog.recountFloors()
 		}

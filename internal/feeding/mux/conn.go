@@ -89,10 +89,10 @@ type Conn struct {
 	rate     float64
 	framedAt time.Duration
 	weight   int
-	// ping is the last one received.
-	ping        uint64
-	pingArrived time.Duration
-	nextPing    time.Duration
+	// ping is the last one received. Marks are dated from it, so it and its arrival are kept twice, and read so that marks look older.
+	ping, pingCopy               uint64
+	pingArrived, pingArrivedCopy time.Duration
+	nextPing                     time.Duration
 
 	// See meter.go for these. inFrame says that Next is running, and so may have taken a stream out of its queue.
 	meter            health.Meter
@@ -179,8 +179,8 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 	c.meter.SetRemoteFrameWait(time.Duration(frame.HeldMs) * time.Millisecond)
 	c.remoteCongested = frame.Congested
 	c.remotePaddingLimit = frame.PaddingLimit
-	c.ping = frame.Ping
-	c.pingArrived = now
+	c.ping, c.pingCopy = frame.Ping, frame.Ping
+	c.pingArrived, c.pingArrivedCopy = now, now
 	for _, stream := range c.streams {
 		c.enqueue(stream, RowLane)
 	}

@@ -59,19 +59,21 @@ func TestNoRequestThatWasDamagedOnItsWayPublishesARow(t *testing.T) {
 		return publisher
 	}
 	fenced, successor := open(), open()
+	var epoch atomic.Uint64
+	next.Store(new(func(s *freshetv1.Stamp) { epoch.Store(s.Epoch) }))
+	if _, err := successor.Publish(t.Context(), items(1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // the successor may have used the first sequence
+		next.Store(new(func(s *freshetv1.Stamp) { s.Epoch = epoch.Load() })) // two epochs may differ in one bit
+		_, _ = fenced.Publish(t.Context(), items(2, 1))
+		expectAbsent("a fenced writer's epoch", 2)
+	}
 	next.Store(new(func(s *freshetv1.Stamp) { s.Sequence ^= 1 << 20 }))
 	for range 2 {
 		if _, err := successor.Publish(t.Context(), items(1, 1)); err != nil {
 			t.Errorf("after a flipped sequence: %v", err)
 		}
-	}
-	for name, flip := range map[string]func(*freshetv1.Stamp){
-		"a fenced writer's name":  func(s *freshetv1.Stamp) { s.Writer = "flippee" },
-		"a fenced writer's epoch": func(s *freshetv1.Stamp) { s.Epoch ^= 1 << 52 },
-	} {
-		next.Store(&flip)
-		_, _ = fenced.Publish(t.Context(), items(2, 1))
-		expectAbsent(name, 2)
 	}
 
 	for name, flip := range map[string]func(*freshetv1.RescueRequest){

@@ -292,3 +292,25 @@ func TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader(t *testing.
 		t.Errorf("row 1 was published at version %d, and is served at %d", version, got.Version)
 	}
 }
+
+// The origin cannot tell this relay from one that holds a lost publish, so it must neither feed it nor let it go on answering.
+func TestARelayWithAVersionThatWasNeverIssuedRefusesAndIsNamedAfterAnElection(t *testing.T) {
+	s := newLeaderAndRelay(t)
+	s.connect()
+	s.elect()
+	version := row.Version(s.publish(1, 1))
+	s.run(5 * time.Second)
+	rows := s.relay.Copy(0).Partition.Rows
+	slot, _ := rows.Table(table).Find(table.Key(1))
+	rows.Table(table).Set(slot, version|1<<60, []byte{1, 0, 0, 0})
+	rows.RaiseCeiling(version | 1<<60)
+
+	s.startOn(s.log)
+	s.elect()
+	s.publish(2, 2)
+	s.connect()
+	s.run(2 * siteBound)
+	if got, answered := s.lookUp(1); answered || !slices.Contains(s.ledger.Refusals().Ahead(s.now), "relay") {
+		t.Errorf("the relay serves %v (%v), and the origin names %v", got, answered, s.ledger.Refusals().Ahead(s.now))
+	}
+}

@@ -100,6 +100,9 @@ func (s *Set) CheckLeaving(table *Table, leaving row.Row) {
 	}
 }
 
+// MarkDamaged is for damage in what is kept beside the rows, and is repaired with them.
+func (s *Set) MarkDamaged() { s.damage.found.Store(true) }
+
 // note takes store.NoSlot for damage to the table's index.
 func (d *damage) note(table *Table, slot store.Slot) {
 	d.mu.Lock()

@@ -22,7 +22,7 @@ def test_a_batch_that_was_damaged_while_it_waited_is_not_published(publisher, co
 
 def test_a_flipped_epoch_does_not_let_a_fenced_trainer_publish(cluster, publisher):
     with Publisher(cluster.origin_addresses[0], "trainer", tls=cluster.credentials("trainer")) as successor:
-        publisher._stamp.epoch ^= 1 << 52
+        publisher._stamp.epoch = successor._stamp.epoch  # two epochs may differ in one bit
         with pytest.raises(FreshetError):
             publisher.publish("items", [200], ROW)
         assert successor._read(successor.table("items"), 200, lambda: True) is None
