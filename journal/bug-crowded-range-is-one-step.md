@@ -1,4 +1,4 @@
-# Rows with chosen ids are one long step for digests and for a refill's checks
+# Rows with chosen ids are one long step for digests
 
 **Open.** It is mended in part. It costs time under a partition's lock, in proportion to the crowded rows, and no right answer.
 
@@ -8,9 +8,10 @@
 
 **What is mended.** The sweep of tombstones, and a relay's report of what is read, share a cursor. It now narrows a range that has over four times the wanted rows:
 `TestACursorCoversEveryKeyOnceInShortStepsThoughKeysAreChosen`. That costs one more scan of each range.
+A refill's checks narrow such a range in the same way, and ask about it alone: `TestChosenIDsMakeNoLongCheck`, in which one check summed all 50,000 rows,
+and `TestChecksAcceptEachRowOnceHoweverKeysAreCrowded`. If a crowded range does not match, its rows may all be fetched.
 
 **What is left.** In `TestChosenIDsMakeNoLongStepOfADigest`, one step of a digest covers all 16 MiB of the rows, and should cover 4. The group applies no publish meanwhile.
-In `TestChosenIDsMakeNoLongCheck`, a receiver sums all 50,000 rows for one check, and should sum 4,096. The sender's side of a check has a limit already.
 
 **To try next.** Members must digest the same range at the same place in the log, even if their rows differ. So the leader would have to put each range in its entry, which changes the log's format.
-A checker could push the halves of a crowded range onto its stack of narrower ones, without asking about it.
+If each member narrowed by its own rows, one that differed could need more steps than its leader proposes, and would sit the round out where it should be outvoted. Neither has been built.

@@ -33,7 +33,7 @@ func (c *Cursor) Next(s *Set, rows int, wanted func(*Table) bool) (*Table, row.R
 		c.bits = row.RangeBits(table.Len(), rows)
 	}
 	widest := c.next.Range(max(c.bits, 64-bits.TrailingZeros64(uint64(c.next))))
-	keys := narrowed(table, widest, crowdedAt*rows)
+	keys := Narrowed(table, widest, crowdedAt*rows)
 	_, last := keys.Keys()
 	c.next = last + 1
 	if c.next == 0 {
@@ -42,8 +42,8 @@ func (c *Cursor) Next(s *Set, rows int, wanted func(*Table) bool) (*Table, row.R
 	return table, keys
 }
 
-// narrowed returns the widest range that begins as the given one does, lies in it, and has at most so many rows.
-func narrowed(table *Table, keys row.Range, most int) row.Range {
+// Narrowed returns the widest range that begins as the given one does, lies in it, and has at most so many rows.
+func Narrowed(table *Table, keys row.Range, most int) row.Range {
 	if table.Len() <= most {
 		return keys
 	}
