@@ -27,7 +27,7 @@ A host served it after a restart. With three origin members forged differently, 
 | all three origin nodes, from their start after a crash to the first read | 2.3, 2.2, 2.3 | 3.4, 3.3, 4.7 |
 
 - A restart from disk takes one more pass over the rows at both ends.
-- If the values agree, about 10 bytes cross for each 512 rows, and nothing more for a row on the wire. A waiting row whose base the origin has not kept cannot be checked, so it is sent at once, out of its turn.
+- If the values agree, about 10 bytes cross for each 512 rows, and nothing more for a row on the wire. A waiting sparse row whose base the origin has not kept cannot be checked, so it is sent at once, out of its turn.
 - If both of a partition's relays restart, hosts that are serving get no rows until one is verified. So it is if one restarts while the other is dead.
   On a full link that can take so long that they refuse, which is [an open bug](bug-verification-starves-hosts.md).
 - If every member of a group that could lead has restarted, the regions are not fed until a round of digests ends. That round goes eight times as fast: by arithmetic, at most 640 MiB a second for a group.

@@ -1,6 +1,7 @@
 # A relay that restarts with no verified sibling starves the hosts that are serving
 
-**Open.** It gives no wrong answer. [The fix of bug 65](bug-65-wrong-rows-under-good-checksums.md) caused it, and stays, since that bug served wrong values.
+**Open.** It is fixed for dense layers, and open for a backlog of sparse rows that has outgrown `feeds.memory`. It gives no wrong answer.
+[The fix of bug 65](bug-65-wrong-rows-under-good-checksums.md) caused it, and stays, since that bug served wrong values.
 
 **How it showed.** On a full link both relays of a region were restarted, or one while the other was dead. The plain host was not touched, and refused.
 These are single runs on busy cores, at 2 Mbit/s with a target of 30 s and a bound of 45 s. Before that fix the host refused in none.
@@ -14,16 +15,32 @@ It did not refuse when one relay restarted beside a live sibling, or when the sp
 
 **Found by.** A tester who tried to break the fix of bug 65.
 
-**Cause.** The sender cannot check a waiting row whose base it has not kept: every waiting dense layer, and every row past `feeds.memory`.
-So [the verification](../internal/feeding/feed/verify.go) sends each whole, whatever its deadline, and ends only once all have crossed. A layer's mend waits behind the transfer that is under way.
+**Cause.** The sender could not check a waiting row whose base it had not kept: every waiting dense layer, and every row past `feeds.memory`.
+So [the verification](../internal/feeding/feed/verify.go) sent each whole, whatever its deadline, and ended only once all had crossed. A layer that was under way crossed twice.
 Until then the relay feeds no host that is serving, and on a full link such a host is already about a target behind.
 
-**Tests.** `TestAHostGoesOnServingWhileBothItsRelaysAreVerified` is expected to fail. It passes if a load is made to leave the relay verified.
-`TestAHostGoesOnServingWhileOneOfItsRelaysIsVerified` is its control.
+**Fix, for layers.** A feed to another site remembers a hash of the last four versions of each layer that its receiver may have held, and compares by that. Four, since a crash loses what was on its way.
+A layer that it cannot check, and that holds the frontier back, is not sent again: the verification waits for its ordinary transfer. What an unverified relay may serve or pass on has not changed.
 
-**No fix has been tried.** Both that we know of change what counts as verified, where a mistake serves wrong values.
+**Cost.** The sender hashes a layer once for each time that it crosses. The hashes are not saved or shared, so a new leader may still send a layer whole, once.
 
-- Rows that a relay has received whole since its start are not from its disk. It could pass those on, with their frontier, to hosts that are as far as its disk was.
-- The sender could keep a checksum of the version of each waiting layer that the receiver holds, so that layers need no mend.
+**Tests.** `TestAHostGoesOnServingWhileBothItsRelaysAreVerified` fails without the wait, and `TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideManyLayers` without the hashes.
+`TestARelayIsNotVerifiedWhileAWaitingLayerFromItsDiskIsWrong` fails if either lets a wrong value by.
+`TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideSpilledRows` shows what is left, and is expected to fail.
+
+**What failed, for sparse rows.** These were built, and tried on 24 simulated loads with a bound of 6 s. The figures are the host's greatest age in one of them, with 2,400 rows and 24 KiB for feeds.
+
+| | seconds |
+|---|---|
+| no verification | 5.7 |
+| as it is | 8.5 |
+| a hash for each waiting row that has an entry and no base | 6.6 |
+| that, and rows at the frontier are left to the backlog, and none is sent that is newer than the session | 6.8 |
+| that, and every row is left to the backlog | 9.2 |
+
+With delta coding, which is the default, the best of them went only from 8.8 to 7.9 s. A spilled row is one bit, so there is no room for its hash, and every range that has one must be listed.
+
+**Not built.** The relay could pass on at once the rows that have arrived since its start. That is sound only for a host whose frontier has reached the one on the relay's disk, and that has every row
+which the disk has above it. A host is often a ping behind, so relays would have to drain before they stop, and log a frontier that lags.
 
 **Until then,** restart one relay of a shard at a time, and only while the other is ready.

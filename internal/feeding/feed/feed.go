@@ -35,8 +35,10 @@ type Feed struct {
 	queuesAll bool
 	// layers is the dense layers in the backlog.
 	layers layerQueue
-	delta  bool
-	eager  bool
+	// heldLayers has the last few states of each dense layer that the receiver may have held; see verify.go.
+	heldLayers map[priority.Ref][]holding
+	delta      bool
+	eager      bool
 	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
 	// Our value is no base for those. Each version is kept twice, since changes up to it are not recorded.
 	ahead map[rowName]frontier.Floor

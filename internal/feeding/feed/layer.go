@@ -159,6 +159,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		table := partition.Rows.Table(t.table)
 		if slot, present := table.Find(t.Key); present {
 			s.feed.delivered(now, refOf(table, slot), scope{}.holding(t.Row))
+			s.feed.rememberLayer(refOf(table, slot), t.Row)
 		}
 		s.transfers[0], s.transfers = transfer{}, s.transfers[1:]
 	}

@@ -57,6 +57,9 @@ func (f *Feed) record(c *change) {
 			return
 		}
 		ticket = f.add(f.firstLack(c, ahead))
+		if c.table.Dense() {
+			f.rememberLayer(c.ref, c.old)
+		}
 	}
 	if c.Importance > 0 {
 		*f.backlog.importances.At(uint32(ticket)) += c.Importance

@@ -17,7 +17,8 @@ import (
 // That is an audit which somebody is waiting for, so it differs in three ways:
 //
 //   - It does not pause.
-//   - If the sender no longer has the receiver's version of a row, it sends the present one at once.
+//   - If the sender no longer has the receiver's version of a row, it sends the present one at once. A dense layer may
+//     take minutes to cross, so the sender keeps hashes of its last versions, and sends none that is about to go anyway.
 //   - If the receiver has a row that the sender has yet to get, the result is incomplete, and the receiver asks again.
 
 // AskToVerify returns the message that begins a verification. The session must be Streaming, and have no other under way.
@@ -41,12 +42,32 @@ func (r *Receiver) HandleVerified(result *wire.Verified) bool {
 // Verify takes a receiver's request for a verification. It follows any audit that is running.
 func (s *Sender) Verify() { s.audit.verifyWanted = true }
 
+// rememberedStates is how many states of a layer a feed keeps. A receiver that crashes loses the last that it was sent.
+const rememberedStates = 4
+
+// rememberLayer lets a version of a dense layer be compared by value after it has been overwritten.
+//
+// Inside a site the layer is simply sent again. An unverified copy remembers none, since its receiver could have the same wrong value.
+func (f *Feed) rememberLayer(ref priority.Ref, layer row.Row) {
+	states := f.heldLayers[ref]
+	known := slices.ContainsFunc(states, func(h holding) bool { return h.key == layer.Key && h.version == layer.Version })
+	if known || layer.Deleted() || f.eager || f.partition.Unverified {
+		return
+	}
+	if f.heldLayers == nil {
+		f.heldLayers = map[priority.Ref][]holding{}
+	}
+	f.heldLayers[ref] = append(states[max(0, len(states)-rememberedStates+1):], everyValue.holding(layer))
+}
+
 // verification is what a comparison keeps if it is one.
 type verification struct {
 	// frontier is the sender's at the start.
 	frontier row.Version
 	// incomplete says that the receiver has a row that the sender cannot judge.
 	incomplete bool
+	// awaited is above the floor of each layer that was left for the backlog to replace.
+	awaited row.Version
 }
 
 func (s *Sender) verifying() bool {
@@ -65,12 +86,19 @@ func (s *Sender) continueVerification(pace Pace) *wire.Message {
 	switch {
 	case running.canAsk():
 		return &wire.Message{Body: &wire.Message_Digests{Digests: running.ask(s.feed, pace)}}
-	case running.done() && !slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.mend != nil }):
+	case running.done() && s.hasSentLayers(running.verification.awaited):
 		s.audit.running, s.audit.owed = nil, 0
 		result := &wire.Verified{Complete: !running.verification.incomplete, SenderFrontier: uint64(running.verification.frontier)}
 		return &wire.Message{Body: &wire.Message_Verified{Verified: result}}
 	}
 	return nil
+}
+
+// hasSentLayers reports whether every mend of a layer has been sent, and every waiting layer whose floor was below awaited.
+func (s *Sender) hasSentLayers(awaited row.Version) bool {
+	layers := &s.feed.layers
+	mending := slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.mend != nil })
+	return !mending && !s.lostTombstone && (layers.len() == 0 || layers.first().floor >= awaited)
 }
 
 // noteTheirs follows a listed row that is newer than ours, or that we lack.
@@ -87,12 +115,22 @@ func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, curr
 		c.verification.noteTheirs(theirs, f.partition.Rows.Frontier)
 		return theirs.version <= f.partition.Rows.Frontier
 	}
-	if _, lacked := f.lacking(ref); theirs == c.holding(current) || lacked && theirs.version == 0 {
+	entry, lacked := f.lacking(ref)
+	if theirs == c.holding(current) || lacked && theirs.version == 0 {
 		return false // it has nothing wrong to serve
 	}
-	// A layer counts as delivered only with its last piece, or the frontier could pass it.
 	if !f.partition.table(ref).ID().Dense() {
 		f.delivered(now, ref, scope{}.holding(current))
+		return true
 	}
+	if lacked && theirs.version == entry.held && slices.Contains(f.heldLayers[ref], theirs) {
+		return false
+	}
+	// A layer that holds the frontier back is under way, or is next. The version that crosses is above its floor, and so replaces theirs.
+	if lacked && !f.eager && theirs.version <= entry.floor && entry.floor <= f.sender.promised {
+		c.verification.awaited = max(c.verification.awaited, entry.floor+1)
+		return false
+	}
+	// A layer counts as delivered only with its last piece, or the frontier could pass it.
 	return true
 }
