@@ -1,15 +1,34 @@
 # Two relays under one name can take a host backward
 
-**Open.** A relay whose machine is gone may be started elsewhere under its old name. If the old process was only cut off, two now run.
+**Open.** No fix is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
 
-**How it shows.** A host serves rows from the new process, restarts, and reaches only the old one and its old sibling. They vouch for older rows, until the bound has passed.
-`TestAHostDoesNotGoBackwardBetweenTwoRelaysOfOneName` shows that with one relay in the region, and is expected to fail.
-
-**What was fixed.** Where both reach a node, each used to end the other's connection, without end. Now the one at the address that the catalog records keeps its place, and the other is refused.
-`TestARelayThatHasMovedIsNotDisplacedByItsOldProcess` shows that. It costs nothing. It needs the relay's own file to give the address that the origin's do.
-
-**Why the rest is open.** The host is empty, and the old relays have heard nothing since the cut, so nothing that it can reach differs from an ordinary cut, in which it must answer.
-The new process would have to wait instead, until a sibling confirms the move or the bound has passed. A change of name does just that, and is safe.
-Keeping the name is how an operator says that the old process is dead, and is the only way to skip that wait. To close this, a move would have to count as a change of name, and that word be given some other way. That was not built.
+**How it showed.** A relay whose machine seems gone is started elsewhere under its old name. The old process was only cut off. A host serves rows from the new process,
+restarts, and reaches only the old one and its old sibling. They vouch for older rows, until the bound has passed.
 
 **Found by** the review that made the list of known bugs, as a lead without a test.
+
+**Cause.** A new address took effect at once, as if the relay had restarted. The [stages](../internal/model/placement/change.go) that make a new relay wait went by names alone.
+
+**Fix.** A relay is its name at its recorded address, so a move goes through those stages.
+
+- A process imports, and confirms a change, only if the catalog has its name at its address. So the new one waits until an old importer has confirmed the move, or the bound has passed.
+- The move ends with a floor above all that the old process imported.
+- A restarted host must catch up with the process at the recorded address, and during a move with both.
+- Where both reach a node, the one at the recorded address keeps its place. Each used to end the other's connection, without end.
+
+**Tests.** `TestARelayThatWasMovedCannotRestoreAHostFromItsOldAddress`, `TestANewAddressWaitsLikeANewRelay`, `TestARelayThatIsMovedToAnotherAddressImportsThere`, `TestARelayThatHasMovedIsNotDisplacedByItsOldProcess`.
+
+**Cost.** No format has changed.
+
+- A moved relay imports a few seconds later, and for up to a target a restarted host may have to wait for the floor.
+- If all of a shard's relays move at once and no old one confirms, they wait out the bound, and the shard refuses by then. [docs/relays.md](../docs/relays.md#replace-a-relay) says how to skip that.
+- A relay stops importing seconds after the origin's files give it a new address, whether or not it has been started there.
+- A relay whose own file gives it another address than the origin's files used to work. Now it imports nothing, and status says why. Make the files alike before the upgrade.
+
+**What is left, and why.** The second process also has the first one's address, as when a DNS name is pointed at it and some host still resolves the old machine.
+`TestAHostDoesNotGoBackwardBetweenTwoRelaysOfOneName` shows that, and is expected to fail. Take a relay whose sibling is out of the origin's reach.
+
+1. To the origin and the new process, this is the same as a relay that has restarted on an empty folder. That one must import: a region whose relays both lose their disks is promised to [refill](checking-a-refill.md) and go on.
+2. To the old process and the empty host, it is the same as a cut with nothing behind it. There the host must answer: it is [promised](../docs/guarantees.md#2-never-backward) to need only its relays.
+
+Nothing passes between the two sides, so one of them would have to wait out the bound in the ordinary case too. Every loss of both relays' disks, or every restart of a host in a cut, would then be an outage.

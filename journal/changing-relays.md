@@ -12,7 +12,7 @@ a removed relay may have fed it rows that the others lack, or old relays that ar
 | Relays agree on the change among themselves | Its outcome would not survive a region's loss of power. |
 | **The origin records the change in stages, with both lists in force between, as Raft does for its members** | Chosen. [`change.go`](../internal/model/placement/change.go) has the four rules, and why they suffice. |
 
-Only the last was built. Its price: if every relay of a shard is lost and none of their names is used again, the new ones wait out the bound.
+Only the last was built. Its price: if every relay of a shard is lost and none of their names is used again at its old address, the new ones wait out the bound.
 
 The stage `Announced` was not in the first design. Without it, an old relay could confirm the change, restart, and be restored by the leader of a group that had not yet logged it.
 

@@ -68,3 +68,10 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 |---|---|---|
 | `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It then deletes the list of layouts, as its `load` does, and goes on as before. | It rolls a table back to another layout with as many weights, which [a host could mix up](bug-weights-without-a-layout.md). |
 | The fixture `leave` of `test_rows_on_their_way.py` | It also counts as refused a request that has expired on the clock that it names. Where the origin is not cut off it takes the expiry out, so that the cancellation is still tested. | [The refusal is new](bug-sent-row-lands-late.md). |
+
+## Not yet checked
+
+| test | what changed | why |
+|---|---|---|
+| `TestAChangeCanBeCalledOffAndServingNeedsNone` | It was named for an address, and required that a new one take no change of relays. It now asks that of `serve`, and `TestANewAddressWaitsLikeANewRelay` asks the opposite of an address. | It asserted [a bug](bug-two-relays-under-one-name.md). |
+| The mutants `level-with-one-relay` and `new-relays-import-unconfirmed` | They patch the new text. | Each plants the same bug. |

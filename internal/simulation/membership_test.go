@@ -115,9 +115,7 @@ func (w *world) hearReports() {
 		if old, heard := reports[n.Name]; heard && w.now-old.last < reportLasts {
 			report.first = old.first
 		}
-		if known := n.replica.Catalog(); known != nil {
-			report.Revision = known.Revision
-		}
+		report.Revision = n.replica.ConfirmedRevision()
 		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool { return n.serving.Copy(p).Ready(w.clock(n)) != nil })
 		reports[n.Name] = report
 	}

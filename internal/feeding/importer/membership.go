@@ -10,9 +10,9 @@ import (
 )
 
 // mayImport reports whether the relay is one of the partition's importers. One that
-// is joining, leaving or not listed only copies the partition from the other relays.
+// is joining, leaving, misplaced or not listed only copies the partition from the other relays.
 func (c *relayCopy) mayImport() bool {
-	return slices.Contains(c.Holders().Importers, c.Options.Self.Name)
+	return slices.Contains(c.Holders().Importers, c.Options.Self.Name) && !c.Node.Misplaced(c.Options.Self)
 }
 
 // mayImportFrom keeps the rows of other regions out of one that the origin has not recorded. Its hosts

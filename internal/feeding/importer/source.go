@@ -158,7 +158,9 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 	})
 	for _, name := range c.Holders().Importers {
 		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
-		isIt := func(peer *replica.Peer) bool { return peer.Remote.Name == name && c.IsHolder(peer) }
+		isIt := func(peer *replica.Peer) bool {
+			return peer.Remote.Name == name && c.IsHolder(peer) && !c.Node.Misplaced(peer.Remote)
+		}
 		if name == view.Self {
 			relay.HearsOrigin = c.hears
 		} else if i := slices.IndexFunc(peers, isIt); i >= 0 {

@@ -214,9 +214,27 @@ func (p *Peer) Removed() bool {
 // AtRecordedAddress reports whether a node is a relay, and says that it is where the catalog has it.
 func (n *Node) AtRecordedAddress(remote Identity) bool {
 	membership, _ := n.Catalog().Membership(remote.Site)
-	return remote.Role == Relay && slices.ContainsFunc(membership.Everyone(), func(relay placement.Relay) bool {
-		return relay.Name == remote.Name && relay.Address == remote.Address
-	})
+	return remote.Role == Relay && membership.Everyone().HasAt(remote.Name, remote.Address)
+}
+
+// Misplaced reports whether the catalog has a relay's name at another address. Another process may be running there, so this one does not import.
+func (n *Node) Misplaced(relay Identity) bool {
+	membership, _ := n.Catalog().Membership(relay.Site)
+	for _, list := range []placement.List{membership.Relays, membership.Other} {
+		if list.Has(relay.Name) {
+			return !list.HasAt(relay.Name, relay.Address)
+		}
+	}
+	return false
+}
+
+// ConfirmedRevision returns the revision of the catalog that a relay tells the origin it knows of.
+// A misplaced one confirms none, or it could confirm its own move in place of its old process.
+func (n *Node) ConfirmedRevision() uint64 {
+	if known := n.Catalog(); known != nil && !n.Misplaced(n.options.Self) {
+		return known.Revision
+	}
+	return 0
 }
 
 // endRemoved ends the copy's sessions with relays that have been removed.

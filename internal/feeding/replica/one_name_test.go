@@ -11,7 +11,7 @@ import (
 	"github.com/larkfeed/freshet/knownbug"
 )
 
-// The operator takes a relay that is only cut off for dead, and starts another under its name.
+// The operator takes a relay that is only cut off for dead, and starts another under its name and its address.
 // A host serves that one's rows, and then restarts on an empty folder where it reaches only the first.
 func TestAHostDoesNotGoBackwardBetweenTwoRelaysOfOneName(t *testing.T) {
 	if knownbug.StillFails(t, "the host went back from version") {

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
 // HandleProgress notes the relays that the copy has caught up with. A relay counts only if it is restored
 // itself: one that has just come back with an old disk may lack rows that it once fed to this host.
 func (c *hostCopy) HandleProgress(now time.Duration, in *replica.Inbound) {
-	relay := in.Peer.Remote.Name
+	relay := placement.Relay{Name: in.Peer.Remote.Name, Address: in.Peer.Remote.Address}
 	if !c.Restored() && in.Receiver.Restored && !slices.Contains(c.caughtUpWith, relay) {
 		c.caughtUpWith = append(c.caughtUpWith, relay)
 	}
@@ -29,7 +30,14 @@ func (c *hostCopy) hasAllThatWasImported(now time.Duration) bool {
 	holders := c.Holders()
 	// It must have caught up with every relay that it knows of.
 	for _, relay := range holders.All {
-		if !slices.Contains(c.caughtUpWith, relay) {
+		if !c.caughtUpWith.Has(relay) {
+			return false
+		}
+	}
+	// That is with the process at the recorded address. A relay that is moving has two.
+	membership, _ := c.Node.Catalog().Membership(c.Options.Self.Site)
+	for _, relay := range slices.Concat(membership.Relays, membership.Other) {
+		if slices.Contains(holders.All, relay.Name) && !c.caughtUpWith.HasAt(relay.Name, relay.Address) {
 			return false
 		}
 	}

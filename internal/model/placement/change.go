@@ -31,6 +31,9 @@ import (
 //  4. A restarted host needs to have caught up with All of its catalog's holders, joining and leaving ones too.
 //     Its frontier must have reached the Floor, and be within the bound. Package serving checks that.
 //
+// A relay that moves to another address counts as leaving, and as joining under the same name. Its old process may
+// only be cut off, and would otherwise vouch for the new one as A does in (b).
+//
 // In (a), the Floor is at least 9. In (b), A or B has told the host of C and D, or else its frontier is too old.
 // In general, take the first relay that became an importer unknown to the host. The one that
 // confirmed it was an importer before, so the host knows that one, has caught up with it, and has been told.
@@ -57,7 +60,7 @@ type Logged struct {
 
 // Report is what a relay has told the origin.
 type Report struct {
-	// Revision is that of its catalog.
+	// Revision is that of its catalog, or zero if that has the relay's name at another address.
 	Revision uint64
 	// Ready lists the partitions of which it has a restored and fresh copy.
 	Ready []partition.ID
@@ -70,7 +73,7 @@ func (r Report) ready(p partition.ID) bool { return r.Current && slices.Contains
 
 // Advance returns the membership after at most one step toward a list. The step is to be recorded under the given revision.
 func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Membership {
-	// Addresses, and whether a relay serves, bear on no promise.
+	// Whether a relay serves bears on no promise.
 	m.Relays, m.Other = m.Relays.updatedFrom(wanted), m.Other.updatedFrom(wanted)
 	enter := func(stage Stage, relays, other List) Membership {
 		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, TookOver: m.TookOver, Floors: m.Floors}}
@@ -95,13 +98,12 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 	return m
 }
 
-// updatedFrom returns the list with all but each relay's shard taken from a newer one.
+// updatedFrom returns the list with whether each relay serves taken from a newer one.
 func (l List) updatedFrom(newer List) List {
 	updated := slices.Clone(l)
 	for i, relay := range updated {
 		if at := newer.Index(relay.Name); at >= 0 {
-			updated[i] = newer[at]
-			updated[i].Shard = relay.Shard
+			updated[i].Serves = newer[at].Serves
 		}
 	}
 	return updated
@@ -136,7 +138,8 @@ func (m Membership) Awaited(evidence Evidence) Awaited {
 	before, after := m.Relays.Holders(evidence.Shape), m.Other.Holders(evidence.Shape)
 	for _, p := range partition.All(evidence.Shape.Partitions) {
 		confirmed := evidence.any(before[p], func(r Report) bool { return r.Revision >= m.Since })
-		if len(after[p].Without(before[p])) > 0 && !confirmed && !evidence.BoundPassed {
+		arrives := slices.ContainsFunc(after[p], func(relay Relay) bool { return !before[p].HasAt(relay.Name, relay.Address) })
+		if arrives && !confirmed && !evidence.BoundPassed {
 			awaited.Unconfirmed = awaited.Unconfirmed.With(before[p])
 		}
 		awaited.Unready = awaited.Unready.With(evidence.unready(p, before[p], after[p]))

@@ -92,13 +92,28 @@ func TestRelaysThatAreAllGoneAreReplacedAfterTheBound(t *testing.T) {
 	o.expect("after the bound", Leaving, "c", "d")
 }
 
-func TestAChangeCanBeCalledOffAndAnAddressNeedsNone(t *testing.T) {
+func TestAChangeCanBeCalledOffAndServingNeedsNone(t *testing.T) {
 	o := newOrigin(t, whole("a", "typo"))
 	o.expect("at first", Announced, "a", "b")
 	o.wanted = whole("a", "b")
-	o.wanted[1].Address = "elsewhere:7400"
+	o.wanted[1].Serves = true
 	o.expect("once the files are put back", Settled, "a", "b")
 	if !slices.Equal(o.Relays, o.wanted) || o.Floors != nil {
+		t.Errorf("it ends as %+v", o.Membership)
+	}
+}
+
+func TestANewAddressWaitsLikeANewRelay(t *testing.T) {
+	o := newOrigin(t, whole("a", "b"))
+	o.wanted[1].Address = "elsewhere:7400"
+	o.expect("at first", Announced, "a", "b")
+	o.log(0, 1)
+	o.expect("while nobody confirms", Joining, "a", "b")
+	o.report("a", 0, 1)
+	o.expect("once its sibling has", Leaving, "a", "b")
+	o.log(0, 1)
+	o.expect("in the end", Settled, "a", "b")
+	if !slices.Equal(o.Relays, o.wanted) || !slices.Equal(o.Floors, []row.Version{12, 22}) {
 		t.Errorf("it ends as %+v", o.Membership)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// Relay is one of a region's relays. Its name is its identity: its address may change.
+// Relay is one of a region's relays. Its name is its identity, but a new address takes a change of relays; see change.go.
 type Relay struct {
 	Name, Address string
 	// Shard is the part of the model that it holds. It is zero if the relay has none.
@@ -48,6 +48,11 @@ func (l List) Index(name string) int {
 
 // Has reports whether the named relay is in the list.
 func (l List) Has(name string) bool { return l.Index(name) >= 0 }
+
+// HasAt reports whether the named relay is in the list, at an address.
+func (l List) HasAt(name, address string) bool {
+	return slices.ContainsFunc(l, func(relay Relay) bool { return relay.Name == name && relay.Address == address })
+}
 
 // Holders returns the relays of each partition, the preferred one first.
 //

@@ -76,6 +76,9 @@ func (r *relay) outdated(cluster *config.Config) error {
 		return nil // it is being removed, which status shows
 	case entry.Address != r.self.Address:
 		return fmt.Errorf("its file has moved it to %s: stop it, and start it there", entry.Address)
+	case r.node.Replica.Misplaced(r.node.Replica.Options().Self):
+		return fmt.Errorf("it is at %s, but the origin has recorded another address for it, so it imports nothing: if it was moved away, stop this process; "+
+			"otherwise give it that same address in its own file and every origin node's, and wait for the change of relays", r.self.Address)
 	case entry.Serves != r.self.Serves || entry.Serves && entry.Shard != r.self.Shard:
 		return errServesOther
 	}

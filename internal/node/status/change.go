@@ -51,8 +51,8 @@ func warnOfChanges(status *freshetv1.StatusResponse, cluster *config.Config, rec
 		for _, relay := range membership.Everyone() {
 			delete(unlisted, relay.Name)
 		}
-		if membership.Stage != placement.Settled {
-			m.warn(relaysChanging, region, "is changing its relays, so stop none yet: %s", m.describeChange(membership, evidence))
+		if change, _ := recorded.Membership(region); change.Stage != placement.Settled { // with the recorded addresses
+			m.warn(relaysChanging, region, "is changing its relays, so stop none yet: %s", m.describeChange(change, evidence))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
@@ -93,7 +93,7 @@ func (m *merger) describeChange(membership placement.Membership, evidence placem
 		return m.describeProgress(awaited.Unready[0].Name, membership.Relays) + andMore(len(awaited.Unready)-1)
 	case len(awaited.Unconfirmed) > 0:
 		return fmt.Sprintf("the new relays wait out the staleness bound, since the old have not confirmed the change (%s). "+
-			"To skip that, start an old one, or give a new relay the name of one that is gone for good", strings.Join(awaited.Unconfirmed.Names(), ", "))
+			"To skip that, start an old one, or give a new relay the name and the address of one that is gone for good", strings.Join(awaited.Unconfirmed.Names(), ", "))
 	}
 	return "the new list is about to take over"
 }

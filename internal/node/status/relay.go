@@ -46,9 +46,7 @@ func (r *Relay) Run(ctx context.Context) {
 		said.Sender = r.node.observeSender(now, state, r.links)
 		said.Region = r.node.Self.Site
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
-		if recorded := r.node.Replica.Catalog(); recorded != nil {
-			said.CatalogRevision = recorded.Revision
-		}
+		said.CatalogRevision = r.node.Replica.ConfirmedRevision()
 		r.node.send(said)
 	})
 }
