@@ -6,8 +6,11 @@
 
 **Cause.** The watchdog of [bug 40](bug-40-stranded-session.md) saw only the turns for rows. Since [bug 38](bug-38-layers-and-rows.md), the turns for layers can go to other partitions for longer than its patience.
 
-**Fix.** A session that has a layer ready to send is not stuck.
+**Fix.** A session that has a layer ready to send, and no other row waiting, is not stuck.
 
-**Test.** `TestAWaitingLayerEndsNoSession`.
+At first any waiting layer excused the session, and each of its pieces counted as progress. So beside a busy layer the sender did not notice that the rows had stopped,
+and the frontier aged without end. Now, while rows are waiting, only the turns for rows count.
 
-**Cost.** While a partition has a layer waiting, the sender would not notice that its rows had stopped.
+**Tests.** `TestAWaitingLayerEndsNoSession`, `TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer`.
+
+**Cost.** The watchdog cannot tell a layer that never gets a turn from one that is waiting for it. No fault is known to cause that.

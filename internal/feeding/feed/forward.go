@@ -62,6 +62,9 @@ func (s *Sender) Forwarding() bool { return s.forwarding == forwarding }
 // CatchingUp reports whether the session has raw rows to send, and will forward blocks once it has sent them all.
 func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.lacksRows() }
 
+// LacksRows reports whether the receiver has yet to be sent anything but dense layers and logged blocks.
+func (s *Sender) LacksRows() bool { return s.feed.lacksRows() }
+
 // lacksRows reports whether the backlog has anything but dense layers.
 func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > f.layers.len() }
 

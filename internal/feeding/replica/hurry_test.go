@@ -23,6 +23,8 @@ type chain struct {
 	nodes  []*replica.Node
 	// era is added to every version.
 	era row.Version
+	// extra is written at each step too.
+	extra []exporter.Write
 	// ways has both directions of each connection.
 	ways []way
 }
@@ -87,7 +89,7 @@ func (c *chain) step() {
 	for id := range uint64(hot) {
 		writes = append(writes, exporter.Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
 	}
-	c.origin.Copy(0).Commit(c.now, version, writes)
+	c.origin.Copy(0).Commit(c.now, version, append(writes, c.extra...))
 	c.origin.Copy(0).Confirm(version, c.now)
 	for _, n := range c.nodes {
 		n.Tick(c.now)

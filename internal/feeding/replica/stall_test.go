@@ -4,11 +4,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // Each fault stands for a bug that nobody has found yet. The connection stays up throughout.
 func TestASessionThatMakesNoProgressIsOpenedAgain(t *testing.T) {
+	expectStalledSessionsToEnd(t)
+}
+
+// The layer is always waiting, and its pieces go on crossing.
+func TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer(t *testing.T) {
+	tower := row.NewTable("tower", row.FP32, 0)
+	expectStalledSessionsToEnd(t, exporter.Write{Table: tower, Key: tower.Key(0), Value: make([]byte, 4000)})
+}
+
+func expectStalledSessionsToEnd(t *testing.T, extra ...exporter.Write) {
 	for name, fault := range map[string]func(*replica.Outbound){
 		"control: none":                  nil,
 		"its messages reach no receiver": func(out *replica.Outbound) { out.Number++ },
@@ -16,6 +28,7 @@ func TestASessionThatMakesNoProgressIsOpenedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, "relay")
+			c.extra = extra
 			for c.now < 2*chainTarget {
 				c.step()
 			}
