@@ -207,6 +207,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](bug-81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region takes minutes to catch up](bug-82-narrow-way-back.md) (open)
 - 83: [With large dense layers, a region refuses though its link has room](bug-83-large-layers.md) (open)
+- [A stolen relay can hold a linked region with a trickle](bug-a-trickle-from-a-stolen-relay.md) (open)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
