@@ -211,6 +211,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
+- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
+- [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
 - [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)

@@ -1,6 +1,6 @@
 # `close` in a signal's handler published half an update
 
-**Found by.** A tester of the Python client named it as a lead. `test_a_signals_handler_publishes_no_half_update` showed it.
+**Found by.** A tester of the Python client named it as a lead. Another met it in 9 of 14 runs with Adam.
 
 **How it showed.** A handler of SIGTERM called `mirror.close()` or `flush()` in the middle of a step, between two optimizers, or in an edit by hand.
 The call succeeded, and hosts kept a tower with half an update. So they did if the handler called `sys.exit` in an edit by hand.
@@ -12,7 +12,7 @@ The call succeeded, and hosts kept a tower with half an update. So they did if t
 
 Python does not mark such a frame. It is known by its arguments, or by its function being installed. A handler that has both deleted its arguments and removed itself is not seen.
 
-**Tests.** That one, and `test_a_signal_between_two_updates_loses_neither`.
+**Tests.** `test_a_signals_handler_publishes_no_half_update`, `test_a_signal_between_two_updates_loses_neither`.
 
 **Cost.** After a signal, a finished edit of a tower by hand is not published either, unless a step, `mark` or `flush` has followed it.
 Nor are the statistics that BatchNorm has gathered since the last update.

@@ -42,6 +42,12 @@ class Source(Protocol):
     def revision(self) -> Revision:
         """Differs after the weights were replaced, and after most edits. Those through weight.data leave no trace."""
 
+    def pin(self) -> None:
+        """Finds the weights in the model, for the methods above. Only the trainer calls it, in a step or the like."""
+
+    def needs_pinning(self) -> bool:
+        """Whether the model seems to have other weights than those. It may, only for a while, have stand-ins."""
+
 
 class Snapshot(Protocol):
     """A dense table's weights at one moment."""
@@ -51,6 +57,9 @@ class Snapshot(Protocol):
 
     def has_the_parameters(self) -> bool:
         """Whether the model's parameters are still these. Its buffers may differ, since a forward pass moves some."""
+
+    def is_current(self) -> bool:
+        """Whether its buffers are too."""
 
 
 class DenseSource(Source, Protocol):

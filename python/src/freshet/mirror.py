@@ -106,6 +106,7 @@ class Mirror:
         self._torn = False  # an update was cut short for good
         self._whole: dict[Changes, Snapshot] = {}  # each dense table's newest weights that are known to be whole
         self._whole_at: dict[Changes, float] = {}  # when those came, until the user is told that they are old
+        self._pinned_at = time.monotonic()  # likewise, for the tensors that have embeddings' rows
         self._ended: dict[Changes, Snapshot] = {}  # newer ones, as an update left them
         self._flushes_asked = self._flushes_done = 0
         self._complete = False  # it was closed with all rows published
@@ -165,6 +166,8 @@ class Mirror:
                 if changes.table == known:
                     if known.dense and not (self._stepping or self._is_mid_update() or in_signal_handler()):
                         self._set_whole(changes, _snapshot(changes))
+                    if not in_signal_handler():
+                        changes.source.pin()
                     changes.suspect_all()
 
     def flush(self, timeout: float | None = 60) -> None:
@@ -181,7 +184,12 @@ class Mirror:
         with self._changed:
             interrupted, was_stepping = in_signal_handler(), self._stepping
             self._torn |= leaving is not None and self._was_cut_short(leaving)
+            if not interrupted:
+                self._pin()
             behind = self._fall_back() if self._torn or interrupted else []
+            left_out = not all(whole.has_the_parameters() for whole in behind) or any(
+                changes.source.needs_pinning() for changes in self._tables
+            )
             if not behind:
                 self._take_as_whole()
             self._stepping = False  # if still set, a step has raised or is interrupted
@@ -197,9 +205,9 @@ class Mirror:
                 goes_on = self._open_steps > 0 or (interrupted and was_stepping)
                 self._stepping = goes_on and not self._closed.is_set()
             self._check()
-            if interrupted and not all(snapshot.has_the_parameters() for snapshot in behind):
+            if interrupted and left_out:
                 raise FreshetError(
-                    "a signal came in the middle of an update, so dense tables were published as they were before it: "
+                    "a signal came in the middle of an update, so some tables were published as they were before it: "
                     "have the handler set a flag, and flush or close between two updates"
                 )
             return not behind
@@ -214,7 +222,7 @@ class Mirror:
         """Returns the last whole weights of the dense tables that have changed since."""
         for changes, ended in list(self._ended.items()):
             self._set_whole(changes, ended if ended.has_the_parameters() else self._whole[changes])
-        behind = [whole for changes, whole in self._whole.items() if _has_changed(changes, whole)]
+        behind = [whole for whole in self._whole.values() if not whole.is_current()]
         if behind:
             _log.warning("an update may have been cut short, so dense tables keep the last whole weights that they had")
         return behind
@@ -222,6 +230,11 @@ class Mirror:
     def _is_mid_update(self) -> bool:
         """Whether dense layers have had some of an update's steps, and not all."""
         return False
+
+    def _pin(self) -> None:
+        self._pinned_at = time.monotonic()
+        for changes in self._tables:
+            changes.source.pin()
 
     def _take_as_whole(self) -> None:
         for changes in self._layouts:
@@ -295,6 +308,7 @@ class Mirror:
                 self._wait(lambda: self._stepping or not self._copying)
             self._check()
             self._stepping = True
+        self._pin()
         for changes in self._tables:
             if not changes.table.dense:
                 changes.notice_edits()
@@ -305,6 +319,7 @@ class Mirror:
             for changes in self._tables:
                 if not changes.table.dense:
                     changes.accept_edits()
+            self._pin()
             if ends_update:  # The thread looks at these only between steps.
                 self._ended = {changes: _snapshot(changes) for changes in self._layouts}
         finally:
@@ -363,6 +378,8 @@ class Mirror:
                     changes.notice_edits()
                 elif with_dense:  # A forward pass changes BatchNorm's statistics, and leaves no trace.
                     changes.suspect_all()
+            if with_dense:
+                self._warn_of_what_waits()
         self._mark_sweep()
         load: _Load = []
         weights, whole = 0, True
@@ -422,8 +439,6 @@ class Mirror:
             dense = [changes for changes, _ in load if changes.table.dense]
             self._accept_ended(dense)
             layers = [(changes, _LAYER, changes.take(_LAYER, self._whole[changes])) for changes in dense]
-            for changes in dense:
-                self._warn_if_held_back(changes)
             taken = [(changes, rows, changes.take(rows)) for changes, rows in load if not changes.table.dense]
             if taken and not self._waiting and self._checkpoint_is_loading():
                 for changes, rows, _ in taken:
@@ -440,9 +455,15 @@ class Mirror:
                 if not trainer_came and (ended := self._ended.get(changes)) and ended.has_the_parameters():
                     self._set_whole(changes, ended)
 
-    def _warn_if_held_back(self, changes: Changes) -> None:
-        if time.monotonic() - self._whole_at[changes] > _WARN_AFTER and _has_changed(changes, self._whole[changes]):
-            self._whole_at[changes] = math.inf
+    def _warn_of_what_waits(self) -> None:
+        long_ago, waiting = time.monotonic() - _WARN_AFTER, []
+        if self._pinned_at < long_ago and (waiting := [c for c in self._tables if c.source.needs_pinning()]):
+            self._pinned_at = math.inf
+        for changes, whole in self._whole.items():
+            if self._whole_at[changes] < long_ago and not self._ended.get(changes, whole).is_current():
+                self._whole_at[changes] = math.inf
+                waiting.append(changes)
+        for changes in waiting:
             _log.warning(
                 "the newest weights of table %r wait for the next step or flush, because nothing says that they are "
                 "whole: put each update inside `with mirror.step():`, or call mirror.mark after it",
@@ -452,10 +473,6 @@ class Mirror:
 
 def _snapshot(changes: Changes) -> Snapshot:
     return cast(DenseSource, changes.source).snapshot()
-
-
-def _has_changed(changes: Changes, snapshot: Snapshot) -> bool:
-    return changes.source.read(_LAYER).tobytes() != snapshot.read().tobytes()
 
 
 def _most_rows(changes: Changes) -> int:

@@ -262,6 +262,83 @@ def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action
     mirror.close()
 
 
+class Model(nn.Module):
+    """Its forward pass lasts until the mirror has been round."""
+
+    def __init__(self, computed):
+        super().__init__()
+        self.users, self.tower = nn.Embedding.from_pretrained(torch.zeros(4, 8), freeze=False), Tower()
+        if computed:
+            nn.utils.parametrize.register_parametrization(self.users, "weight", nn.ReLU())
+        self.meanwhile = lambda: None
+
+    def forward(self, ids):
+        self.meanwhile()
+        return self.tower(self.users(ids).sum())
+
+
+def call_with_other_weights(model):
+    others = {name: torch.full_like(weight, 9) for name, weight in model.named_parameters()}
+    torch.func.functional_call(model, others, torch.arange(2))
+
+
+SWAPS = {
+    "functional_call": call_with_other_weights,
+    "export": lambda model: torch.export.export(model, (torch.arange(2),)),
+    "symbolic_trace": torch.fx.symbolic_trace,
+}
+
+
+@pytest.mark.parametrize("computed", [False, True])
+@pytest.mark.parametrize("swap", SWAPS)
+def test_tensors_that_stand_in_for_a_models_own_are_not_published(publisher, monkeypatch, swap, computed):
+    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)  # It looks at the model before it warns.
+    model = Model(computed)
+    optimizer = optim.SGD(model.parameters())
+    mirror, seen = attach(publisher, optimizer, {"users": model.users, "tower": model.tower}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        optimizer.step()
+        model.meanwhile = lambda: let_a_round_pass(mirror)
+        SWAPS[swap](model)
+    assert seen == [{0}, {0}]
+
+
+def test_a_handler_that_closes_during_a_functional_call_publishes_no_other_weights(publisher, interrupt):
+    model = Model(computed=False)
+    mirror, seen = attach(publisher, [], {"users": model.users, "tower": model.tower}, every=3600)
+    model.meanwhile = lambda: interrupt(lambda *_: mirror.close())
+    with pytest.raises(FreshetError, match="a signal came"):
+        call_with_other_weights(model)
+    assert seen == [{0}, {0}]
+
+
+@pytest.mark.parametrize("finish", ["mark", "step"])
+def test_a_weight_that_is_replaced_waits_for_the_trainers_next_call(publisher, eventually, monkeypatch, caplog, finish):
+    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)
+    users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
+    optimizer = optim.SGD(users.parameters())
+    mirror, seen = attach(publisher, optimizer, {"users": users}, **QUICKLY)
+    with mirror:
+        users.weight = nn.Parameter(torch.ones(6, 8))
+        let_a_round_pass(mirror)
+        assert "wait for the next step or flush" in caplog.text
+        mirror.mark("users") if finish == "mark" else optimizer.step()
+        eventually(lambda: seen[-1] == {1})
+
+
+def test_a_weight_that_is_computed_is_published_after_a_step_with_no_flush(publisher, eventually, monkeypatch):
+    monkeypatch.setattr(freshet.mirror, "_SWEEP_PERIOD", 1e9)
+    users = Model(computed=True).users
+    optimizer = optim.SGD(users.parameters(), lr=1)
+    mirror, seen = attach(publisher, optimizer, {"users": users}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        users.parametrizations.weight.original.grad = -torch.ones(4, 8)
+        optimizer.step()
+        eventually(lambda: seen[-1] == {1})
+
+
 class HalfAnEditError(Exception):
     """Only this counts as the expected failure."""
 

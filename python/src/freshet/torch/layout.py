@@ -69,6 +69,10 @@ class Layout:
         """Those of all its parameters and persistent buffers, whatever their types."""
         return list(self._named)
 
+    def state(self) -> list[torch.Tensor]:
+        """The tensors that have those names."""
+        return list(self._named.values())
+
     def check(self, what: str) -> None:
         """Refuses a module with state that a row of weights cannot carry."""
         for name, tensor in self._named.items():

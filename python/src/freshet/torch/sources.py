@@ -1,5 +1,10 @@
-"""A model's weights, as a mirror reads them."""
+"""A model's weights, as a mirror reads them.
 
+torch.export, functional_call and their like put other tensors into a module for a while. So the mirror's thread reads
+only tensors that the trainer has found in the module, in one of its own calls to the mirror.
+"""
+
+import operator
 import sys
 from collections.abc import Callable, Collection
 from types import FrameType
@@ -21,7 +26,7 @@ _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
 
 
 class Matrix:
-    """An embedding table, or a shard of one. It is asked for each time, since a module may replace its weight."""
+    """An embedding table, or a shard of one."""
 
     def __init__(self, weight: Callable[[], torch.Tensor], first_id: int = 0) -> None:
         self._weight = weight
@@ -45,6 +50,12 @@ class Matrix:
         self._last = self._weight().detach()
         return Revision(self._last.data_ptr(), _edits(self._last))
 
+    def pin(self) -> None:
+        pass
+
+    def needs_pinning(self) -> bool:
+        return False
+
 
 class EmbeddingRows(Matrix):
     """The rows of an nn.Embedding or nn.EmbeddingBag, which may be pruned or extended at any time."""
@@ -57,10 +68,28 @@ class EmbeddingRows(Matrix):
             raise ValueError(
                 f"the weight of {self._what} is not a floating-point matrix: mirror a module that has its whole rows"
             )
-        super().__init__(lambda: _weight_of(module))
+        self._refusal: ValueError | None = None
+        self.pin()
+        super().__init__(lambda: self._pinned)
+
+    def pin(self) -> None:
+        try:
+            _check_embedding(self._module, self._what)
+        except ValueError as error:
+            self._refusal = error
+        else:
+            self._pinned = _weight_of(self._module)
+            self._state = [(tensor, _edits(tensor)) for tensor in Layout(self._module).state()]
+
+    def needs_pinning(self) -> bool:
+        state, pinned = Layout(self._module).state(), self._state
+        return not _are_the_same(state, [tensor for tensor, _ in pinned]) or any(
+            tensor is not self._pinned and _edits(tensor) != edits for tensor, edits in pinned
+        )
 
     def count_rows(self) -> int:
-        _check_embedding(self._module, self._what)
+        if self._refusal:
+            raise self._refusal
         return super().count_rows()
 
 
@@ -73,15 +102,11 @@ class Layers:
         self._table, self._module, self._mirrored = table, module, mirrored
         self.layout = Layout(module, mirrored)
         self.layout.check(f"the module for table {table!r}")
-        self.dimension, self._shapes = self.layout.size, [tensor.shape for tensor in self.layout.tensors]
+        self.dimension = self.layout.size
+        self._shapes, self._digest = [tensor.shape for tensor in self.layout.tensors], self.layout.digest
 
     def count_rows(self) -> int:
-        if Layout(self._module, self._mirrored).digest != self.layout.digest:
-            raise ValueError(
-                f"the module for table {self._table!r} has gained, lost or reshaped a tensor, or changed an integer "
-                "buffer, which a layer cannot carry: attach a new mirror, and register with persistent=False "
-                "any buffer that rankers do not need"
-            )
+        """It is each snapshot that is checked."""
         return 1
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
@@ -91,35 +116,56 @@ class Layers:
         return LayersSnapshot(self)
 
     def revision(self) -> Revision:
-        tensors = self._tensors()
+        tensors = self._look().tensors
         return Revision(tuple(tensor.data_ptr() for tensor in tensors), sum(map(_edits, tensors)))
 
-    def _tensors(self) -> list[torch.Tensor]:
-        return Layout(self._module, self._mirrored).tensors
+    def pin(self) -> None:
+        pass
+
+    def needs_pinning(self) -> bool:
+        return False
+
+    def _look(self) -> Layout:
+        return Layout(self._module, self._mirrored)
 
 
 class LayersSnapshot:
     """Copies of a module's tensors. NumPy sees only these, since a tensor that it has seen can never be resized."""
 
     def __init__(self, layers: Layers) -> None:
-        self._layers = layers
-        self._copies = [tensor.detach().clone() for tensor in layers._tensors()]
+        self._layers, self._layout = layers, layers._look()
+        self._copies = [tensor.detach().clone() for tensor in self._layout.tensors]
 
     def read(self) -> NDArray[np.float32]:
-        what = f"the module for table {self._layers._table!r}"
+        layers = self._layers
         for copy in self._copies:
-            check_plain(copy, f"a tensor of {what}")
-        if [copy.shape for copy in self._copies] != self._layers._shapes:
-            raise ValueError(f"{what} has gained, lost or reshaped a tensor: attach a new mirror")
+            check_plain(copy, f"a tensor of the module for table {layers._table!r}")
+        if [copy.shape for copy in self._copies] != layers._shapes or self._layout.digest != layers._digest:
+            raise ValueError(
+                f"the module for table {layers._table!r} has gained, lost or reshaped a tensor, or changed an integer "
+                "buffer, which a layer cannot carry: attach a new mirror, and register with persistent=False "
+                "any buffer that rankers do not need"
+            )
         return np.concatenate([as_numpy(copy).ravel() for copy in self._copies])[np.newaxis]
 
     def has_the_parameters(self) -> bool:
-        tensors = self._layers._tensors()
-        return len(tensors) == len(self._copies) and all(
-            _is_equal(tensor.detach(), copy)
-            for tensor, copy in zip(tensors, self._copies, strict=True)
-            if isinstance(tensor, nn.Parameter) or tensor.requires_grad  # A scripted module's may be plain tensors.
+        # A scripted module's parameters may be plain tensors.
+        return self._has(lambda tensor: isinstance(tensor, nn.Parameter) or tensor.requires_grad)
+
+    def is_current(self) -> bool:
+        return self._has(lambda _: True)
+
+    def _has(self, counts: Callable[[torch.Tensor], bool]) -> bool:
+        now = self._layers._look().tensors
+        return len(now) == len(self._copies) and all(
+            tensor is ours and _is_equal(ours.detach(), copy)
+            for tensor, ours, copy in zip(now, self._layout.tensors, self._copies, strict=True)
+            if counts(ours)
         )
+
+
+def _are_the_same(some: list[torch.Tensor], others: list[torch.Tensor]) -> bool:
+    return len(some) == len(others) and all(map(operator.is_, some, others))
 
 
 def _is_equal(tensor: torch.Tensor, copy: torch.Tensor) -> bool:
