@@ -257,7 +257,7 @@ class Mirror:
                 "the mirror was stopped before all its rows were published: attach a new one, with initial=True"
             )
         try:
-            self._complete = self._flush(timeout, sys.exception())
+            self._complete = self._flush(timeout, sys.exception() or _why_the_program_ends())
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
 
@@ -484,6 +484,14 @@ def _is_request_to_stop(failure: BaseException) -> bool:
     if isinstance(failure, RuntimeError) and failure.__context__:
         return _is_request_to_stop(failure.__context__)
     return not isinstance(failure, Exception)
+
+
+def _why_the_program_ends() -> BaseException | None:
+    """For a call from atexit, when what has ended the main thread is no longer being handled."""
+    if threading.main_thread().is_alive() or threading.current_thread() is not threading.main_thread():
+        return None
+    uncaught = getattr(sys, "last_value", None)
+    return uncaught if isinstance(uncaught, KeyboardInterrupt) else SystemExit()
 
 
 def _ended_a_load(failure: BaseException | None) -> bool:

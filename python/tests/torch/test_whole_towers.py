@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -23,7 +24,7 @@ QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "normed")]
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "normed", "at_exit")]
     with Cluster([*tables, {"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
         yield cluster
 
@@ -260,6 +261,27 @@ def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action
         interrupt(handle)
     assert seen[-1] == {1}
     mirror.close()
+
+
+CLOSES_AT_EXIT = """
+import atexit, sys, torch, freshet, freshet.torch
+
+tower = torch.nn.ParameterList([torch.zeros(4, 4), torch.zeros(4)])
+publisher = freshet.Publisher(sys.argv[1:], "leaver")
+mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600)
+atexit.register(mirror.close)
+with mirror.step():
+    for weight in tower:
+        weight.data += 1
+with mirror.step():
+    tower[0].data += 1
+    sys.exit()
+"""
+
+
+def test_a_close_from_atexit_publishes_no_half_update(cluster, publisher):
+    subprocess.run([sys.executable, "-c", CLOSES_AT_EXIT, *cluster.origin_addresses], check=True)
+    assert set(publisher._read(publisher.table("at_exit"), 0, lambda: True)) == {1}
 
 
 class Model(nn.Module):
