@@ -215,13 +215,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
-- [A caller that nothing placed was served, outside the budget](bug-caller-that-nothing-places.md)
+- [A caller that nothing places is served, outside the budget](bug-caller-that-nothing-places.md) (open)
 - [A refused caller that kept trying put a link over its budget](bug-callers-in-no-budget.md)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
 - [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
-- [Rows with chosen ids are one long step for digests and for a refill's checks](bug-crowded-range-is-one-step.md) (open)
 - [Rows with chosen ids are one long step for digests](bug-crowded-range-is-one-step.md) (open)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
@@ -229,6 +228,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md) (open)
+- [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
@@ -237,7 +237,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
-- [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)

@@ -68,12 +68,8 @@ func (c *Cluster) SetEgress(bitsPerSecond float64) {
 
 func (c *Cluster) configPath() string { return filepath.Join(c.options.Scratch, "freshet.yaml") }
 
-// subnetNodes is how many nodes are sure to leave room for the clients in their site's first /24.
-const subnetNodes = 200
-
 func (c *Cluster) writeLocked() error {
 	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Roster: rosterOf(c.members), Budgets: c.budgets, Egress: c.egress}
-	config.AnyCaller = len(c.Nodes) > subnetNodes
 	return errors.Join(config.Write(c.configPath()), config.Write(filepath.Join(c.options.Logs, "freshet.yaml")))
 }
 
@@ -86,8 +82,6 @@ type Config struct {
 	// Budgets are in bits a second. A link that has none here is wide open.
 	Budgets scenario.Budgets
 	Egress  float64
-	// AnyCaller has nodes serve every address. Without it they serve only the /24 of their site's listed nodes.
-	AnyCaller bool
 }
 
 // Unplaced returns a roster of a setting's nodes with addresses that lead nowhere, for commands that only read the file.
@@ -145,11 +139,6 @@ func (c Config) sections() section {
 	}
 	for _, link := range setting.Links() {
 		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})
-	}
-	if c.AnyCaller {
-		for _, site := range append(regions, origin) {
-			site["networks"] = []string{"0.0.0.0/0", "::/0"}
-		}
 	}
 	groups, partitions := setting.Shape()
 	return section{

@@ -90,7 +90,6 @@ func (n *Node) prepare() error {
 		return err
 	}
 	n.config = cluster.Config{Setting: s.Setting, Tables: cluster.Tables(laws, s.Precision), Roster: roster, Certs: n.Certs}
-	n.config.AnyCaller = true // one machine drives every site, from wherever it is
 	members, err := sharing(roster, n.Name)
 	if err != nil {
 		return fmt.Errorf("--name: in %s, %w", n.Roster, err)

@@ -1,7 +1,8 @@
 // Package sites tells from a caller's address which site it is in.
 //
-// Only feeds are held to the budgets, so a node takes no other call from another site, or from an address that
-// shows no site. A client's certificate cannot say where it is, since one folder is copied to wherever it is needed.
+// Only feeds are held to the budgets, so a node takes no other call from another site. Once its own has been given
+// networks, it takes none from an address that shows no site either. A client's certificate cannot say
+// where it is, since one folder is copied to wherever it is needed.
 package sites
 
 import (
@@ -168,9 +169,9 @@ func (m *Map) Elsewhere(caller, called netip.Addr) string {
 // Own returns the site of the node that has the map.
 func (m *Map) Own() string { return m.own }
 
-// Place returns the site that a caller is in, or "" if nothing shows where it is. A map without sites places all callers in its own.
+// Place returns the site that a caller is in, or "" if it is in none.
 // The smallest network that has the caller decides, and a site that is given none has the subnets of its nodes.
-// Failing that, a caller is in the site of the nodes in its subnet.
+// Failing that, a caller is in the site of the nodes in its subnet, or else in this one if it has been given no networks.
 // To refuse a trainer by mistake would be an outage, so any sign of this site wins.
 func (m *Map) Place(caller, called netip.Addr) string {
 	caller = caller.Unmap().WithZone("")
@@ -187,7 +188,7 @@ func (m *Map) Place(caller, called netip.Addr) string {
 		}
 		return given.site
 	}
-	if len(table.resolved) == 0 || caller.IsLoopback() || subnetOf(called).Contains(caller) {
+	if caller.IsLoopback() || subnetOf(called).Contains(caller) {
 		return m.own
 	}
 	site := ""
@@ -199,6 +200,9 @@ func (m *Map) Place(caller, called netip.Addr) string {
 			return m.own
 		}
 		site = subnet.site
+	}
+	if site == "" && !slices.ContainsFunc(table.given, func(given network) bool { return given.site == m.own }) {
+		return m.own
 	}
 	return site
 }

@@ -104,3 +104,16 @@ func TestACallerThatNothingPlacesIsInNoSite(t *testing.T) {
 		}
 	}
 }
+
+// Its trainers and rankers may be anywhere, and a file from before `networks` must go on working.
+func TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces(t *testing.T) {
+	m := NewMap("training")
+	m.Set([]Site{
+		{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}, Nodes: []string{"10.1.0.1:1"}},
+		{Name: "training", Nodes: []string{"10.0.0.1:1"}},
+	})
+	m.refresh(t.Context())
+	if got := m.Place(netip.MustParseAddr("10.7.0.1"), netip.MustParseAddr("10.0.0.1")); got != "training" {
+		t.Errorf("it is placed in %q", got)
+	}
+}
