@@ -16,7 +16,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // feedFalseMarks answers each subscription with a mark that is some versions ahead of the subscriber's, until the node hangs up.
@@ -63,9 +62,6 @@ func (i impostor) feedFalseMarks(ahead, incarnation uint64) {
 
 // The thief gives its honest sibling a mark that the origin never made, and then claims to be ahead itself.
 func TestOneStolenRelayCannotMakeItsSiblingAWitness(t *testing.T) {
-	if knownbug.StillFails(t, "one stolen relay has stopped publishes") {
-		return
-	}
 	c, trainer := startToBeRobbed(t, "europe", "asia")
 	stolen, sibling := c.Relays["asia"][0], c.Relays["asia"][1]
 	stolen.Kill()

@@ -229,6 +229,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md) (open)
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
+- [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
@@ -286,7 +287,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
-- [One stolen relay can halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md) (open)
+- [One stolen relay can halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)

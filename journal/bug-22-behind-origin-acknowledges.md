@@ -20,6 +20,6 @@ stopped within that second acknowledged a publish while status named both relays
 And the wait after a start was 3 s at first. In the audit's `restore-aside`, on links of 600 kbit/s, a running trainer was acknowledged before the relays had connected.
 Reads were not refused at first, and `newer-folders` got the backup's rows from them.
 
-**Left.** With one witness, or with [none in reach](bug-restored-origin-waited-by-the-clock.md), publishes may go on. That is the price of letting no single relay stop them.
+**Left.** With one witness that has no [seal](bug-stolen-relay-makes-a-witness.md), or with [none in reach](bug-restored-origin-waited-by-the-clock.md), publishes may go on. That is the price of letting no single relay stop them.
 
 **Found by** the review that made the list of known bugs.

@@ -1,13 +1,16 @@
-# After a loss of power, nothing is published while each region lacks a relay
+# After a loss of power, nothing was published while each region lacked a relay
 
-**Open.** Each of several regions has a relay that is down, and all origin nodes restart. No publish is acknowledged until one region has all its relays again. No row is lost or wrong.
+**How it showed.** Each of several regions had a relay that was down, and all origin nodes restarted. No publish was acknowledged until one region had all its relays again.
 
 **Found by.** A tester of rescues.
 
-**Cause.** A group that has restarted whole [waits for all the relays of some region](bug-restored-origin-waited-by-the-clock.md).
+**Cause.** A group that had restarted whole [waited for all the relays of some region](bug-restored-origin-waited-by-the-clock.md). The relays that answered might be just those that lacked the newest publishes, and it took two to halt a group.
 
-**Test.** `TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay`, which is expected to fail.
+**Fix.** Every relay now hears of every group's newest version under a [seal](bug-stolen-relay-makes-a-witness.md), whatever it holds, and one seal halts a group. So one relay is enough, if it was in touch at the log's end:
+its seal must be good, and from the log's last 64 seconds of publishing. A relay that was down by then, or has lost its folder, shows nothing. A whole region still does, as before.
 
-**What was done.** Status was silent. It now has the critical warning `origin_unchecked`, which says what to do: `TestStatusSaysThatARestartedOriginWaitsForARegion`.
+**Tests.** `TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay`, `TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut`, `TestStatusSaysThatARestartedOriginWaitsForARegion`.
 
-**Why it is not fixed.** The relays that answer may be just those that lack the newest publishes, and it takes two witnesses to halt a group. A weaker wait would let more restored origins acknowledge publishes and lose them, which is worse. None that is sound has been built.
+**What failed.** At first an unchecked group sent seals too, and a relay on an empty folder then bore it out with its own word.
+
+**Cost.** None beyond the seals. With no such relay and no whole region the group still waits, and status says `origin_unchecked`.

@@ -27,7 +27,7 @@ type origin struct {
 	wallClock time.Time
 }
 
-// entry is a publish, a drop, an override, a catalog, an election, a witness, or a note for one partition.
+// entry is a publish, a drop, an override, a catalog, an election, a witness, a key, or a note for one partition.
 type entry struct {
 	version  row.Version
 	terms    terms.History
@@ -39,6 +39,7 @@ type entry struct {
 	note     []byte
 	noteFor  partition.ID
 	witness  *lineage.Witness
+	key      *lineage.Key
 }
 
 // member is one origin node's place in the log.
@@ -128,6 +129,10 @@ func (w *world) applyLog(n *node, end int) {
 		}
 		if e.note != nil {
 			n.exporter.Copy(e.noteFor).ApplyNote(w.clock(n), e.note)
+			continue
+		}
+		if e.key != nil {
+			n.lineage.AddKey(*e.key)
 			continue
 		}
 		if e.witness != nil {

@@ -28,6 +28,8 @@ import (
 type restoring struct {
 	// restores says that relays and hosts keep what they need for that, and that origin nodes go by package lineage.
 	restores bool
+	// seals says that the origin seals its versions, as it does once it has a key.
+	seals bool
 	// newer is the origin that the backup has replaced, until the operator has chosen. backedUp is the backup's last version.
 	newer    *origin
 	backedUp row.Version
@@ -100,12 +102,16 @@ func (w *world) expectsAlarms() bool {
 func (w *world) reviewClaims(n *node) {
 	now := w.clock(n)
 	n.lineage.Confirm(w.version, now)
-	doubts := n.lineage.Review(now, n.exporter.Testimonies(0))
+	doubts, halted := n.lineage.Review(now, n.exporter.Testimonies(0))
 	if len(doubts) > 0 && w.newer == nil && w.liars == nil {
 		w.fatalf("%s finds that it is behind %v, though it has lost nothing", n.Name, n.lineage.Ahead(now))
 	}
 	for _, p := range partition.All(partitions) {
-		n.exporter.Copy(p).SetWitnesses(now, doubts)
+		n.exporter.Copy(p).SetWitnesses(now, doubts, halted)
+	}
+	n.lineage.SetFeeding(w.seals && n == w.leader)
+	if w.seals && n == w.leader && n.lineage.WantsKey() {
+		w.log = append(w.log, entry{key: &lineage.Key{1}})
 	}
 	for _, witness := range n.lineage.Unrecorded() {
 		if n == w.leader {
@@ -140,7 +146,7 @@ func (w *world) publishOntoBackup() {
 	if w.leader == nil || w.leader.applied < len(w.log) || w.halted() {
 		return
 	}
-	if len(w.witnesses()) >= exporter.WitnessesToHalt {
+	if !w.seals && len(w.witnesses()) >= exporter.WitnessesToHalt {
 		w.fatalf("%s would acknowledge a publish, though %v are ahead of it", w.leader.Name, w.witnesses())
 	}
 	w.publish(nil)
@@ -150,6 +156,8 @@ func (w *world) publishOntoBackup() {
 func (w *world) saveLostRows(n *node) {
 	if w.now%time.Second == 0 {
 		_ = n.cache.SaveKnown(n.replica.Known()) // the disk may be full
+		seals, _ := n.replica.Seals()
+		_ = n.cache.SaveSeals(seals)
 	}
 	open := func(name string) (disk.FS, error) {
 		if n.setAside[name] == nil {
@@ -257,7 +265,10 @@ func TestARelayConvergesAfterFaultsAroundAnOverride(t *testing.T) {
 }
 
 func runRestoreFromBackup(t *testing.T, seed uint64) {
-	w := newWorldWithRestores(t, seed)
+	newWorldWithRestores(t, seed).restoreAmidFaults()
+}
+
+func (w *world) restoreAmidFaults() {
 	backup := w.loseSomePublishes()
 	w.run(w.between(0, target), w.train) // so that the copies differ in how much they have
 	w.restore(backup)

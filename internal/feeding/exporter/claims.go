@@ -11,7 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 )
 
-// WitnessesToHalt is how many relays must be ahead of a group before it stops for everybody.
+// WitnessesToHalt is how many relays must be ahead of a group, with no proof, before it stops for everybody.
 // One relay may lie or be damaged, so its word stops only its own region.
 const WitnessesToHalt = 2
 
@@ -20,6 +20,10 @@ type Testimony struct {
 	Relay, Region string
 	Kind          wire.Claim_Kind
 	history.Claim
+	// MAC is that of a seal.
+	MAC uint64
+	// Hearsay says that another relay may have put the claim into this one's mouth, and that it would have a seal to show if it were true.
+	Hearsay bool
 	// Heard is when it arrived.
 	Heard time.Duration
 }
@@ -32,6 +36,7 @@ type testimonies struct {
 
 type testifier struct {
 	byGroup map[int][]Testimony
+	heard   time.Duration
 	// lacked is the claims whose rows the relay is about to be told to set aside.
 	lacked []*wire.Claim
 }
@@ -46,11 +51,15 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			delete(t.byPeer, peer)
 		},
 		ReadHeader: n.hearClaims,
-		WriteHeader: func(peer *replica.Peer, _ mux.Turn, frame *wire.Frame) {
+		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 			t.mu.Lock()
-			defer t.mu.Unlock()
-			if relay := t.byPeer[peer]; relay != nil && relay.lacked != nil && frame.Ping != 0 {
+			relay := t.byPeer[peer]
+			if relay != nil && relay.lacked != nil && frame.Ping != 0 {
 				frame.Claims, relay.lacked = &wire.Claims{Claims: relay.lacked}, nil
+			}
+			t.mu.Unlock()
+			if relay != nil && n.options.Seal != nil && !peer.Removed() {
+				peer.WriteSeals(turn, frame, func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.heard) })
 			}
 		},
 	}
@@ -65,11 +74,13 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	}
 	// A relay names a few terms for each group. Judging more would only cost the groups time.
 	const mostPerGroup = 64
-	relay := &testifier{byGroup: map[int][]Testimony{}}
-	for _, claim := range frame.Claims.Claims {
+	relay := &testifier{byGroup: map[int][]Testimony{}, heard: now}
+	for _, claim := range slices.Concat(frame.Claims.Seals, frame.Claims.Claims) {
 		if group := int(claim.Group); group < n.options.Shape().Groups && len(relay.byGroup[group]) < mostPerGroup {
-			relay.byGroup[group] = append(relay.byGroup[group],
-				Testimony{Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), Heard: now})
+			relay.byGroup[group] = append(relay.byGroup[group], Testimony{
+				Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), MAC: claim.Mac,
+				Hearsay: frame.Claims.KeepsSeals && claim.Kind != wire.Claim_KIND_SEALED, Heard: now,
+			})
 		}
 	}
 	n.testimonies.mu.Lock()
@@ -116,16 +127,16 @@ func (n *Node) AskToSetAside(group int, held Testimony) {
 }
 
 // SetWitnesses gives the copy one doubt for each relay that is known to be ahead of its group.
-// It feeds none of their regions, and no region at all if they are enough to halt the group.
-func (c *Copy) SetWitnesses(now time.Duration, witnesses []replica.Doubt) {
+// It feeds none of their regions, and no region at all if they have halted the group.
+func (c *Copy) SetWitnesses(now time.Duration, witnesses []replica.Doubt, halted bool) {
 	c.Lock()
 	defer c.Unlock()
-	c.witnesses = witnesses
+	c.witnesses, c.halted = witnesses, halted
 	c.SetDoubts(now, witnesses)
 	c.EndOutboundIf(func(out *replica.Outbound) bool { return c.withholdsFrom(out.Peer.Remote.Site) })
 }
 
 // withholdsFrom reports whether the copy may not vouch for a region's copies.
 func (c *Copy) withholdsFrom(region string) bool {
-	return len(c.witnesses) >= WitnessesToHalt || slices.ContainsFunc(c.witnesses, func(d replica.Doubt) bool { return d.Region == region })
+	return c.halted || slices.ContainsFunc(c.witnesses, func(d replica.Doubt) bool { return d.Region == region })
 }

@@ -29,8 +29,9 @@ type Copy struct {
 	nextNote     time.Duration
 	// nextWarning spaces out the warnings of isBehind.
 	nextWarning time.Duration
-	// witnesses is from SetWitnesses.
+	// witnesses and halted are from SetWitnesses.
 	witnesses []replica.Doubt
+	halted    bool
 	// inquiries are the questions to relays that are still open.
 	inquiries []*Inquiry
 	// recent is a sample of what the regions have lately looked up.

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
 )
 
 // A relay tells every origin node how far its copies have got, whether or not that node leads or feeds it.
@@ -64,7 +65,9 @@ func (n *Node) listClaims(now time.Duration) {
 	}
 	// Hosts choose what they claim, so theirs are the first to go.
 	slices.SortStableFunc(listed.Claims, func(a, b *wire.Claim) int { return int(a.Kind - b.Kind) })
-	listed.Claims = listed.Claims[:min(len(listed.Claims), mux.MaxClaims(n.options.Partitions))]
+	listed.Seals, listed.KeepsSeals = n.listSeals()
+	// A seal is less than twice the size of a claim.
+	listed.Claims = listed.Claims[:min(len(listed.Claims), max(0, mux.MaxClaims(n.options.Partitions)-2*len(listed.Seals)))]
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -76,6 +79,24 @@ func (n *Node) listClaims(now time.Duration) {
 	c.routine = routine
 }
 
+func (n *Node) listSeals() (listed []*wire.Claim, complete bool) {
+	kept, complete := n.Seals()
+	for group := range n.options.Shape().Groups {
+		add := func(kind wire.Claim_Kind, seal history.Seal) {
+			if seal != (history.Seal{}) {
+				encoded := replica.EncodeSeal(group, seal)
+				encoded.Kind = kind
+				listed = append(listed, encoded)
+			}
+		}
+		add(wire.Claim_KIND_SEALED, kept[group].Direct)
+		if kept[group].PassedOn.Version > kept[group].Direct.Version {
+			add(wire.Claim_KIND_PASSED_ON, kept[group].PassedOn)
+		}
+	}
+	return listed, complete
+}
+
 func (n *Node) claimHooks() replica.PeerHooks {
 	c := &n.claimant
 	c.sent = map[*replica.Peer]*wire.Claims{}
@@ -85,14 +106,16 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			defer c.mu.Unlock()
 			delete(c.sent, peer)
 		},
-		WriteHeader: func(peer *replica.Peer, _ mux.Turn, frame *wire.Frame) {
+		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
+			n.PassOnSeals(peer, turn, frame)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if peer.Remote.Role == replica.Origin && frame.Ping != 0 && c.sent[peer] != c.news && !peer.Closed() {
 				frame.Claims, c.sent[peer] = c.latest, c.news
 			}
 		},
-		ReadHeader: func(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
+		ReadHeader: func(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
+			n.KeepSeals(now, peer, frame.Claims.GetSeals())
 			if peer.Remote.Role == replica.Origin {
 				for _, lacked := range frame.Claims.GetClaims() {
 					n.setAside(lacked)

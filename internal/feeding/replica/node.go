@@ -53,6 +53,7 @@ type Node struct {
 	catalog   knownCatalog
 	incidents incidents
 	checkups  checkups
+	sealing   sealing
 	// setsAside says that the driver has called KeepLostRows.
 	setsAside atomic.Bool
 

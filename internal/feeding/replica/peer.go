@@ -56,6 +56,7 @@ type Peer struct {
 	scratch     feed.Scratch
 	catalogSent *signedCatalog
 	nextReport  time.Duration
+	sealsSent   sealsSent
 	// returned has the catalogs that were handed up while the remote's was returnedTo.
 	returned   []*catalog.Catalog
 	returnedTo *catalog.Catalog

@@ -37,6 +37,9 @@ const (
 	Claim_KIND_SET_ASIDE Claim_Kind = 3
 	// A mark that one of its hosts says that it has had, and that the relay has found the origin to lack.
 	Claim_KIND_HOSTS Claim_Kind = 4
+	// A seal that it has straight from an origin node, and one that another relay has passed on.
+	Claim_KIND_SEALED    Claim_Kind = 5
+	Claim_KIND_PASSED_ON Claim_Kind = 6
 )
 
 // Enum value maps for Claim_Kind.
@@ -47,6 +50,8 @@ var (
 		2: "KIND_HELD",
 		3: "KIND_SET_ASIDE",
 		4: "KIND_HOSTS",
+		5: "KIND_SEALED",
+		6: "KIND_PASSED_ON",
 	}
 	Claim_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -54,6 +59,8 @@ var (
 		"KIND_HELD":        2,
 		"KIND_SET_ASIDE":   3,
 		"KIND_HOSTS":       4,
+		"KIND_SEALED":      5,
+		"KIND_PASSED_ON":   6,
 	}
 )
 
@@ -125,6 +132,7 @@ type Frame struct {
 	Sublease *Sublease `protobuf:"bytes,141,opt,name=sublease,proto3" json:"sublease,omitempty"`
 	// From a relay to an origin node: how far its copies have got. Replaces the last ones.
 	// The other way: the groups and terms of which the relay should set its rows aside.
+	// To a relay from any sender: newer seals.
 	Claims        *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,7 +317,9 @@ type Claim struct {
 	Group uint32     `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	Kind  Claim_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=freshet.wire.Claim_Kind" json:"kind,omitempty"`
 	// In a Progress: the region in which the claim was made.
-	Region        string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	// In a seal; see replica/seals.go.
+	Mac           uint64 `protobuf:"fixed64,6,opt,name=mac,proto3" json:"mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,9 +389,19 @@ func (x *Claim) GetRegion() string {
 	return ""
 }
 
+func (x *Claim) GetMac() uint64 {
+	if x != nil {
+		return x.Mac
+	}
+	return 0
+}
+
 type Claims struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Seals  []*Claim               `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
+	// The relay has kept seals for as long as it has had the versions that it claims. An older release has not.
+	KeepsSeals    bool `protobuf:"varint,3,opt,name=keeps_seals,json=keepsSeals,proto3" json:"keeps_seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +441,20 @@ func (x *Claims) GetClaims() []*Claim {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Claims) GetSeals() []*Claim {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *Claims) GetKeepsSeals() bool {
+	if x != nil {
+		return x.KeepsSeals
+	}
+	return false
 }
 
 // SignedCatalog is an encoded catalog, and under TLS an origin node's signature of it.
@@ -3532,13 +3566,14 @@ const file_wire_proto_rawDesc = "" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
 	"forwarding\x123\n" +
 	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
-	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\"\xf2\x01\n" +
+	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\"\xaa\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.freshet.wire.Claim.KindR\x04kind\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"_\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\x12\x10\n" +
+	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x84\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3546,9 +3581,14 @@ const file_wire_proto_rawDesc = "" +
 	"\tKIND_HELD\x10\x02\x12\x12\n" +
 	"\x0eKIND_SET_ASIDE\x10\x03\x12\x0e\n" +
 	"\n" +
-	"KIND_HOSTS\x10\x04\"5\n" +
+	"KIND_HOSTS\x10\x04\x12\x0f\n" +
+	"\vKIND_SEALED\x10\x05\x12\x12\n" +
+	"\x0eKIND_PASSED_ON\x10\x06\"\x81\x01\n" +
 	"\x06Claims\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06claims\"G\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06claims\x12)\n" +
+	"\x05seals\x18\x02 \x03(\v2\x13.freshet.wire.ClaimR\x05seals\x12\x1f\n" +
+	"\vkeeps_seals\x18\x03 \x01(\bR\n" +
+	"keepsSeals\"G\n" +
 	"\rSignedCatalog\x12\x18\n" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +
@@ -3861,47 +3901,48 @@ var file_wire_proto_depIdxs = []int32{
 	3,  // 7: freshet.wire.Frame.claims:type_name -> freshet.wire.Claims
 	0,  // 8: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	2,  // 9: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
-	43, // 10: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	44, // 11: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
-	8,  // 12: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
-	12, // 13: freshet.wire.Message.position:type_name -> freshet.wire.Position
-	13, // 14: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	25, // 15: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	36, // 16: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	15, // 17: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	16, // 18: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	19, // 19: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	29, // 20: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	34, // 21: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
-	17, // 22: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	23, // 23: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	27, // 24: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	30, // 25: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	31, // 26: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	32, // 27: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	33, // 28: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	22, // 29: freshet.wire.Message.end:type_name -> freshet.wire.End
-	20, // 30: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	28, // 31: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	35, // 32: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
-	37, // 33: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	38, // 34: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	14, // 35: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	2,  // 36: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	21, // 37: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	18, // 38: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	24, // 39: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	26, // 40: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
-	27, // 41: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	26, // 42: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
-	2,  // 43: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	39, // 44: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	41, // 45: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	2,  // 10: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
+	43, // 11: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	44, // 12: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	8,  // 13: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
+	12, // 14: freshet.wire.Message.position:type_name -> freshet.wire.Position
+	13, // 15: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
+	25, // 16: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	36, // 17: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	15, // 18: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	16, // 19: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	19, // 20: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	29, // 21: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	34, // 22: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	17, // 23: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	23, // 24: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	27, // 25: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	30, // 26: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	31, // 27: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	32, // 28: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	33, // 29: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	22, // 30: freshet.wire.Message.end:type_name -> freshet.wire.End
+	20, // 31: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	28, // 32: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	35, // 33: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	37, // 34: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	38, // 35: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	14, // 36: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	2,  // 37: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	21, // 38: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	18, // 39: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	24, // 40: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	26, // 41: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	27, // 42: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	26, // 43: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	2,  // 44: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	39, // 45: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	41, // 46: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

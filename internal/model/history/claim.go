@@ -10,6 +10,16 @@ type Claim struct {
 	Version row.Version
 }
 
+// Seal is a claim in the origin's own words. Only a member of the group can make its MAC, or check it.
+type Seal struct {
+	Claim
+	// MAC is zero if the group had no key yet.
+	MAC uint64
+}
+
+// Seals is what a relay has been told of one group: by an origin node itself, and by other relays, which may lie.
+type Seals struct{ Direct, PassedOn Seal }
+
 // ClaimOf returns the claim that this history issued a version.
 func (h History) ClaimOf(version row.Version) Claim {
 	return Claim{Term: h.TermOf(version).ID, Version: version}

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -14,15 +15,31 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 // admit keeps out a relay that holds publishes which this origin has lost.
 func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
 	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
+}
+
+// sealFor gives none while a group is unchecked, or the relay could bear the log out with that.
+func (o *origin) sealFor(group int, relay replica.Identity, heard time.Duration) history.Seal {
+	if !o.checked[group].Load() {
+		return history.Seal{}
+	}
+	return o.ledgers[group].Refusals().SealFor(relay, heard)
+}
+
+func randomKey() (key lineage.Key) {
+	cryptorand.Read(key[:])
+	return key
 }
 
 // listsRelay goes by the file as well as the catalog, which a restore may have taken back.
@@ -48,12 +65,12 @@ func (o *origin) checkNotBehind(number int) error {
 	}
 	if !o.checked[number].Load() {
 		return status.Errorf(codes.Unavailable, "group %d: all its members have restarted, and only a region can show that they are not on a backup: "+
-			"start and connect all the relays of any one region", number)
+			"connect any relay that was up when they stopped, or all the relays of any one region", number)
 	}
 	return nil
 }
 
-// checkAgainstRegions lets each group go on once all the relays of some region have made their claims, and those do not halt it.
+// checkAgainstRegions lets each group go on once some relay bears its log out, or all the relays of some region have made their claims, and those do not halt it.
 // Any region will do, so neither one relay nor one region that is cut off stops publishes. For that reason an only region is not waited for.
 func (o *origin) checkAgainstRegions(ctx context.Context) {
 	var heardAt time.Duration
@@ -70,7 +87,8 @@ func (o *origin) checkAgainstRegions(ctx context.Context) {
 		all := true
 		o.groups.do(func(node *group.Node, _ time.Duration) {
 			for number, l := range o.ledgers {
-				if len(regions) < 2 || heardAt != 0 && l.Refusals().ReviewedAfter(heardAt) && l.Refusals().Halted(now) == nil {
+				heard := heardAt != 0 && l.Refusals().ReviewedAfter(heardAt) || l.Refusals().Borne(o.replica.Testimonies(number))
+				if len(regions) < 2 || heard && l.Refusals().Halted(now) == nil {
 					node.SetChecked(number)
 				}
 				o.checked[number].Store(len(regions) < 2 || node.Checked(number))

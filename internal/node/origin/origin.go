@@ -164,7 +164,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		log: log, watcher: watcher, credentials: credentials, intake: newIntake(),
 	}
 	o.replica = exporter.New(exporter.Options{
-		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Lenders: cluster.Lenders(),
+		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Seal: o.sealFor, Lenders: cluster.Lenders(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials = credentials
@@ -191,6 +191,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 	for number := range machines {
 		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
 		o.ledgers[number].SetSampler(o.steering.sampler)
+		o.ledgers[number].OfferKey(randomKey())
 		machines[number] = o.ledgers[number]
 	}
 	o.groups.Transport = transport.New(transport.Options{

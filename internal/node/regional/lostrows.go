@@ -19,12 +19,19 @@ const saveKnownEvery = time.Second
 func (n *Node) keepKnownSaved(ctx context.Context) {
 	var failing bool
 	for range clock.Ticks(ctx, saveKnownEvery) {
-		err := n.Cache.SaveKnown(n.Replica.Known())
+		err := n.saveKnown()
 		if err != nil && !failing {
 			n.log.Warn("cannot note in the data folder how far the node has got", "error", err)
 		}
 		failing = err != nil
 	}
+}
+
+// saveKnown writes the seals last, so that they are no older than the marks.
+func (n *Node) saveKnown() error {
+	err := n.Cache.SaveKnown(n.Replica.Known())
+	seals, _ := n.Replica.Seals()
+	return errors.Join(err, n.Cache.SaveSeals(seals))
 }
 
 // saveLostRows writes the rows that the origin may have lost; see replica/lostrows.go. It must not run beside another save.

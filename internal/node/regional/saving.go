@@ -49,6 +49,7 @@ func (n *Node) load(ctx context.Context) {
 			n.Cache.ResumeLogs()
 		}
 		n.Replica.Recall(clock.Now(), n.Cache.LoadKnown())
+		n.Replica.RecallSeals(n.Cache.LoadSeals())
 		n.Replica.KeepLostRows()
 		n.loaded.Store(true)
 		n.log.Info("loaded the disk", "partitions", len(n.held()), "took", clock.Now()-start)
@@ -91,7 +92,7 @@ func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
 	saved := make(chan struct{})
 	go func() {
 		<-saverEnded
-		_ = n.Cache.SaveKnown(n.Replica.Known()) // SaveAll reports a disk that fails
+		_ = n.saveKnown() // SaveAll reports a disk that fails
 		n.Cache.SaveAll()
 		close(saved)
 	}()

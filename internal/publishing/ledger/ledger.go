@@ -58,9 +58,11 @@ type Ledger struct {
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
 	refusals lineage.Refusals
-	// doubts is what the copies were last told of the witnesses, and witnessesAt the end of a pause in proposing those.
+	// doubts and halted are what the copies were last told of the witnesses, and witnessesAt the end of a pause in proposing those.
 	doubts      []replica.Doubt
+	halted      bool
 	witnessesAt time.Duration
+	offeredKey  *lineage.Key
 	// nextNote is the copy whose turn it is, and noteAt the end of a pause.
 	nextNote int
 	noteAt   time.Duration
@@ -134,7 +136,7 @@ func (l *Ledger) Drop() {
 	l.logged.Store(nil)
 	l.history, l.nextTerm = history.History{}, 0
 	l.refusals.Load(history.Position{}, lineage.Saved{})
-	l.doubts = nil
+	l.doubts, l.halted = nil, false
 	l.grids.Store(nil)
 	l.sampler.SetCurrent(l.group, false)
 	l.incarnation++
@@ -173,6 +175,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return l.override(body)
 	case kindWitness:
 		return 0, l.applyWitness(now, body)
+	case kindKey:
+		return 0, l.applyKey(body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -299,6 +303,7 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 // SetLeading is part of group.Machine.
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading
+	l.refusals.SetFeeding(leading && !l.Withheld())
 	for _, held := range l.copies {
 		held.SetLeading(leading)
 	}
@@ -307,6 +312,7 @@ func (l *Ledger) SetLeading(leading bool) {
 // SetWithheld is part of group.Machine.
 func (l *Ledger) SetWithheld(withheld bool) {
 	l.withheld.Store(withheld)
+	l.refusals.SetFeeding(l.leading && !withheld)
 	for _, held := range l.copies {
 		held.SetWithheld(withheld)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 // newLeader returns a leader in term 1, and the one version that it has issued.
-func newLeader(t *testing.T) (fixture, uint64) {
+func newLeader(t testing.TB) (fixture, uint64) {
 	node := exporter.New(exporter.Options{
 		Options: newFixture(t).node.Options(), Regions: []string{"east"},
 		Listed: func(relay, _ string) bool { return relay != "removed" },
@@ -40,8 +42,13 @@ func (f fixture) applyAll(entries ...[]byte) {
 // hear has a relay make a claim, and the leader be confirmed after that.
 func (f fixture) hear(now time.Duration, relay string, claim *wire.Claim) {
 	f.t.Helper()
+	f.hearAll(now, relay, &wire.Claims{Claims: []*wire.Claim{claim}})
+}
+
+func (f fixture) hearAll(now time.Duration, relay string, claims *wire.Claims) {
+	f.t.Helper()
 	peer := f.node.Connect(now, replica.Identity{Name: relay, Site: "east", Role: replica.Relay}, func() {})
-	frame, err := proto.Marshal(&wire.Frame{Claims: &wire.Claims{Claims: []*wire.Claim{claim}}})
+	frame, err := proto.Marshal(&wire.Frame{Claims: claims})
 	if err := errors.Join(err, peer.Receive(now, frame)); err != nil {
 		f.t.Fatal(err)
 	}
@@ -86,4 +93,100 @@ func TestRowsThatAreAheadOfTheirMarksHaltAGroupOnceTheirTermHasEnded(t *testing.
 	f.expectHalted(time.Minute, false) // in the leader's own term that is a flipped bit, which its marks mend
 	f.applyAll(TermEntry(2))
 	f.expectHalted(time.Minute, true)
+}
+
+// newSealingLeader returns a leader whose log has a key.
+func newSealingLeader(t *testing.T) fixture {
+	f, _ := newLeader(t)
+	f.OfferKey(lineage.Key{1})
+	f.Confirm(1)
+	f.apply(Stamp{}, 0, nil)
+	f.applyAll(f.Poll(1).Notes...)
+	return f
+}
+
+func (f fixture) seal(kind wire.Claim_Kind) *wire.Claim {
+	seal := replica.EncodeSeal(0, f.Refusals().SealFor(replica.Identity{Name: "any", Site: "west"}, 0))
+	seal.Kind = kind
+	return seal
+}
+
+// hearOfSeals is hear, for a relay that keeps seals.
+func (f fixture) hearOfSeals(now time.Duration, relay string, seal *wire.Claim, claims ...*wire.Claim) {
+	f.t.Helper()
+	f.hearAll(now, relay, &wire.Claims{KeepsSeals: true, Seals: []*wire.Claim{seal}, Claims: claims})
+}
+
+func (f fixture) restored(image []byte) fixture {
+	f.t.Helper()
+	restored, _ := newLeader(f.t)
+	if err := restored.Load(0, bytes.NewReader(image)); err != nil {
+		f.t.Fatal(err)
+	}
+	restored.SetLeading(true)
+	return restored
+}
+
+func (f fixture) backUp() []byte {
+	f.t.Helper()
+	var image bytes.Buffer
+	if err := f.Freeze().Save(&image); err != nil {
+		f.t.Fatal(err)
+	}
+	return image.Bytes()
+}
+
+func TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay(t *testing.T) {
+	lost := newSealingLeader(t)
+	backup := lost.backUp()
+	lost.apply(Stamp{}, 0, nil)
+	good, forged := lost.seal(wire.Claim_KIND_PASSED_ON), lost.seal(wire.Claim_KIND_PASSED_ON)
+	forged.Version++
+
+	f := lost.restored(backup)
+	for _, relay := range []string{"first", "second", "third"} {
+		f.hearOfSeals(time.Second, relay, forged,
+			&wire.Claim{Kind: wire.Claim_KIND_KNOWN, Term: 1, Version: forged.Version}, &wire.Claim{Kind: wire.Claim_KIND_HELD, Term: 9, Version: forged.Version})
+	}
+	f.hearOfSeals(2*time.Second, "thief", &wire.Claim{Kind: wire.Claim_KIND_SEALED, Term: 1, Version: forged.Version, Mac: good.Mac})
+	f.expectHalted(time.Minute, false)
+	f.hearOfSeals(time.Minute, "first", good)
+	f.restored(f.backUp()).expectHalted(time.Hour, true)
+}
+
+func TestHearsayHaltsABackupFromBeforeThereWereSeals(t *testing.T) {
+	f, version := newLeader(t)
+	f.OfferKey(lineage.Key{2})
+	f.Confirm(1)
+	f.applyAll(f.Poll(1).Notes...)
+	for _, relay := range []string{"first", "second"} {
+		f.hearOfSeals(time.Second, relay, &wire.Claim{Kind: wire.Claim_KIND_PASSED_ON}, &wire.Claim{Kind: wire.Claim_KIND_KNOWN, Term: 1, Version: version + 1})
+	}
+	f.expectHalted(time.Minute, true)
+}
+
+func TestAMemberThatMayFeedNobodySendsNoSeal(t *testing.T) {
+	f := newSealingLeader(t)
+	if f.seal(0).Mac == 0 {
+		t.Error("a leader has no seal")
+	}
+	if f.SetWithheld(true); f.seal(0).Version != 0 {
+		t.Error("a leader whose rows are in doubt seals them")
+	}
+}
+
+func TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut(t *testing.T) {
+	f := newSealingLeader(t)
+	old := f.seal(wire.Claim_KIND_SEALED)
+	for second := range 100 {
+		f.Refusals().Issue(f.history, f.version+row.Version(second+1)*row.PerSecond)
+	}
+	recent, forged := f.seal(wire.Claim_KIND_SEALED), f.seal(wire.Claim_KIND_SEALED)
+	forged.Mac++
+	for i, seal := range []*wire.Claim{old, forged, recent} {
+		f.hearOfSeals(time.Second, fmt.Sprint("relay-", i), seal)
+		if borne := f.Refusals().Borne(f.node.Testimonies(0)); borne != (seal == recent) {
+			t.Errorf("with seal %d, borne is %v", i, borne)
+		}
+	}
 }

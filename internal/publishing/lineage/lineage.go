@@ -38,6 +38,7 @@ type Refusals struct {
 	refusals map[subscriber]*refusal
 	past     past
 	witnessing
+	sealing
 }
 
 // subscriber is one relay's copy of a partition.

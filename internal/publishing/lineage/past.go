@@ -50,11 +50,17 @@ func (p *past) covers(mark history.Claim) bool {
 	return at < len(p.runs) && p.runs[at].first <= mark.Version
 }
 
+// forgotten reports whether a version is from before the oldest term that the log remembers.
+func (p *past) forgotten(version row.Version) bool {
+	return len(p.position.Terms) > 0 && version <= p.position.Terms[0].After
+}
+
 // Saved is the part of Refusals that a group's image keeps.
 type Saved struct {
 	Witnesses []Witness `json:",omitempty"`
 	// Runs has the first and the last version of each run, each less the number before it.
 	Runs []uint64 `json:",omitempty"`
+	Keys []Key    `json:",omitempty"`
 }
 
 // Issue follows each version that the log issues. It must come before any copy takes that version.
@@ -62,6 +68,7 @@ func (l *Refusals) Issue(terms history.History, version row.Version) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.past.issue(terms, version)
+	l.sealNewest()
 	l.past.live = l.past.live || l.confirmed != 0
 }
 
@@ -83,7 +90,7 @@ func (l *Refusals) EndTerm() {
 func (l *Refusals) Save() Saved {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	saved := Saved{Witnesses: slices.Clone(l.recorded), Runs: make([]uint64, 0, 2*len(l.past.runs))}
+	saved := Saved{Witnesses: slices.Clone(l.recorded), Keys: slices.Clone(l.keys), Runs: make([]uint64, 0, 2*len(l.past.runs))}
 	var previous row.Version
 	for _, r := range l.past.runs {
 		saved.Runs = append(saved.Runs, uint64(r.first-previous), uint64(r.last-r.first))
@@ -98,6 +105,8 @@ func (l *Refusals) Load(position history.Position, saved Saved) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.past, l.recorded = past{position: position}, saved.Witnesses
+	l.sealing = sealing{keys: saved.Keys}
+	l.sealNewest()
 	var previous row.Version
 	for rest := saved.Runs; len(rest) >= 2; rest = rest[2:] {
 		first := previous + row.Version(rest[0])

@@ -16,13 +16,13 @@ import (
 // A relay that has had a mark which the log lacks is a witness to a loss. The group records it in its
 // log, so that neither a restart of the origin nor the end of that relay's folder makes it forget. Only an override does.
 //
-// With one witness, the group vouches for no copy of that relay's region. With two it acknowledges no
-// publish, since the operator may yet go back to the newer folders, and vouches for no copy at all.
-// A host is never a witness.
+// With one witness, the group vouches for no copy of that relay's region. Once the loss is sure it halts: it acknowledges
+// no publish, since the operator may yet go back to the newer folders, and vouches for no copy at all. That takes
+// one good seal (see seal.go), or two witnesses of which neither can be repeating a lie. A host is never a witness.
 //
 // Marks follow rows by about a second, so a relay may be ahead by its rows alone. If their term is unknown
 // here, it is a witness too. If not, one flipped bit could explain that, and nothing is recorded. But
-// while two relays hold such rows of a term that has ended, publishes are refused all the same.
+// while two relays hold such rows of a term that has ended, publishes are refused all the same, unless that is hearsay.
 
 const (
 	// maxWitnesses bounds the record.
@@ -38,6 +38,46 @@ var ErrBehind = errors.New("the origin is behind its regions")
 type Witness struct {
 	Relay, Region string
 	Claim         history.Claim
+	// Proved says that it has shown a good seal, and Hearsay that it may have no more than another relay's word.
+	Proved, Hearsay bool `json:",omitempty"`
+}
+
+// weight counts towards exporter.WitnessesToHalt.
+func (w Witness) weight() int {
+	switch {
+	case w.Proved:
+		return exporter.WitnessesToHalt
+	case w.Hearsay:
+		return 0
+	}
+	return 1
+}
+
+// withWitness adds a witness to a list, which keeps the weightiest for each relay. It reports whether that was news.
+func withWitness(list []Witness, w Witness) ([]Witness, bool) {
+	at := slices.IndexFunc(list, isRelay(w.Relay))
+	switch {
+	case at < 0 && len(list) < maxWitnesses:
+		return append(list, w), true
+	case at >= 0 && list[at].weight() < w.weight():
+		list[at] = w
+		return list, true
+	}
+	return list, false
+}
+
+// halting names the witnesses that count, if they are enough to halt a group.
+func halting(witnesses []Witness) (relays []string) {
+	weight := 0
+	for _, w := range witnesses {
+		if w.weight() > 0 {
+			weight, relays = weight+w.weight(), append(relays, w.Relay)
+		}
+	}
+	if weight < exporter.WitnessesToHalt {
+		return nil
+	}
+	return relays
 }
 
 // witnessing is the part of Refusals that rests on relays' claims.
@@ -55,6 +95,10 @@ type witnessing struct {
 }
 
 func (l *Refusals) lacks(t exporter.Testimony) bool {
+	if isSeal(t) {
+		// A liar may show a seal that is too old to judge, or pass on one that is none.
+		return !l.past.covers(t.Claim) && !l.past.forgotten(t.Version) && (t.Kind == wire.Claim_KIND_SEALED || l.isSealed(t))
+	}
 	if t.Kind == wire.Claim_KIND_KNOWN || t.Kind == wire.Claim_KIND_HOSTS {
 		return !l.past.covers(t.Claim)
 	}
@@ -65,37 +109,53 @@ func (l *Refusals) lacks(t exporter.Testimony) bool {
 func (l *Refusals) showsLoss(t exporter.Testimony) bool {
 	terms := l.past.position.Terms
 	unknownTerm := t.Term != 0 && !slices.ContainsFunc(terms, func(term history.Term) bool { return term.ID == t.Term })
-	return t.Kind == wire.Claim_KIND_KNOWN || t.Kind != wire.Claim_KIND_HOSTS && unknownTerm
+	return t.Kind == wire.Claim_KIND_KNOWN || isSeal(t) || t.Kind != wire.Claim_KIND_HOSTS && unknownTerm
 }
 
 // suggestsLoss is showsLoss, but also for the rows of any term that issues no more versions.
 func (l *Refusals) suggestsLoss(t exporter.Testimony) bool {
 	ended := l.past.termEnded || t.Term != l.past.position.Term().ID
-	return t.Kind == wire.Claim_KIND_KNOWN || t.Kind != wire.Claim_KIND_HOSTS && ended
+	return t.Kind == wire.Claim_KIND_KNOWN || isSeal(t) || t.Kind != wire.Claim_KIND_HOSTS && ended
 }
 
-func (l *Refusals) witnesses() []Witness { return slices.Concat(l.recorded, l.found) }
+// witnessOf returns the witness that a claim makes, if it shows a loss. A log with no key may be from before there were seals.
+func (l *Refusals) witnessOf(t exporter.Testimony) Witness {
+	proved := l.isSealed(t)
+	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: t.Hearsay && !proved && len(l.keys) > 0}
+}
+
+// witnesses returns a list of its own.
+func (l *Refusals) witnesses() []Witness {
+	all := slices.Clone(l.recorded)
+	for _, w := range l.found {
+		all, _ = withWitness(all, w)
+	}
+	return all
+}
 
 func isRelay(name string) func(Witness) bool { return func(w Witness) bool { return w.Relay == name } }
 
-// Review judges what the connected relays claim. It returns a doubt for each witness, for exporter.Copy.SetWitnesses.
-func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doubts []replica.Doubt) {
+// Review judges what the connected relays claim. It returns a doubt for each witness, and whether they halt the group, for exporter.Copy.SetWitnesses.
+func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doubts []replica.Doubt, halted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.reviewed = max(l.reviewed, now)
 	l.uncovered = slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return !l.lacks(t) })
 	for _, t := range l.uncovered {
-		known := l.witnesses()
-		if t.Heard >= l.confirmed || slices.ContainsFunc(known, isRelay(t.Relay)) || len(known) >= maxWitnesses || !l.showsLoss(t) {
+		if t.Heard >= l.confirmed || !l.showsLoss(t) {
 			continue
 		}
-		l.found = append(l.found, Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim})
-		l.waitUntil = now + secondWitnessWithin
+		w := l.witnessOf(t)
+		if _, news := withWitness(l.witnesses(), w); news {
+			l.found, _ = withWitness(l.found, w)
+			l.waitUntil = now + secondWitnessWithin
+		}
 	}
-	for _, w := range l.witnesses() {
+	witnesses := l.witnesses()
+	for _, w := range witnesses {
 		doubts = append(doubts, replica.Doubt{Region: w.Region, Claim: w.Claim})
 	}
-	return doubts
+	return doubts, halting(witnesses) != nil
 }
 
 // ReviewedAfter reports whether the claims that had arrived by some moment have been judged.
@@ -116,9 +176,9 @@ func (l *Refusals) Unrecorded() []Witness {
 func (l *Refusals) Record(w Witness) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.found = slices.DeleteFunc(l.found, isRelay(w.Relay))
-	if w.Claim.Version >= l.past.position.Restamped && !slices.ContainsFunc(l.recorded, isRelay(w.Relay)) && len(l.recorded) < maxWitnesses {
-		l.recorded = append(l.recorded, w)
+	l.found = slices.DeleteFunc(l.found, func(found Witness) bool { return found.Relay == w.Relay && found.weight() <= w.weight() })
+	if w.Claim.Version >= l.past.position.Restamped {
+		l.recorded, _ = withWitness(l.recorded, w)
 	}
 }
 
@@ -126,19 +186,16 @@ func (l *Refusals) Record(w Witness) {
 func (l *Refusals) Halted(now time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var relays []string
-	for _, w := range l.witnesses() {
-		relays = append(relays, w.Relay)
-	}
-	if len(relays) >= exporter.WitnessesToHalt {
-		return fmt.Errorf("%w: %s hold publishes that it has lost: see `freshet status`", ErrBehind, strings.Join(relays[:exporter.WitnessesToHalt], " and "))
+	witnesses := l.witnesses()
+	if relays := halting(witnesses); relays != nil {
+		return fmt.Errorf("%w: it has lost publishes that are known to %s: see `freshet status`", ErrBehind, strings.Join(relays[:min(len(relays), 2)], " and "))
 	}
 	for _, t := range l.uncovered {
-		if l.suggestsLoss(t) && !slices.Contains(relays, t.Relay) {
-			relays = append(relays, t.Relay)
+		if l.suggestsLoss(t) {
+			witnesses, _ = withWitness(witnesses, l.witnessOf(t))
 		}
 	}
-	if len(relays) >= exporter.WitnessesToHalt || now < l.waitUntil {
+	if halting(witnesses) != nil || now < l.waitUntil {
 		return fmt.Errorf("%w, or this node is behind its group: try again, and if that lasts see `freshet status`", ErrBehind)
 	}
 	return nil

@@ -50,8 +50,9 @@ type Cache struct {
 	// signed says that the folder has its owner's name and id. No rows are written before that.
 	signed bool
 
-	// known is what the file of that name holds. Only LoadKnown and SaveKnown use it.
+	// known and seals are what the files of those names hold. Only their loads and saves use them.
 	known map[partition.ID]history.Claim
+	seals map[int]history.Seals
 
 	mu     sync.Mutex // guards the fields below, and each file's failure
 	files  []*file    // by partition; nil where none is held

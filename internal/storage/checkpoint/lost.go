@@ -18,46 +18,62 @@ import (
 // This is what a relay's or host's folder keeps in case the origin loses publishes:
 //
 //   - the file "known", with the newest mark of each partition, by which a restarted copy refuses to go backward;
+//   - on a relay the file "seals", with which it can prove to the origin how far that had got;
 //   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
 //     own, which `freshet salvage` reads like any other. Only the operator deletes one.
 
 const (
 	knownFile      = "known"
+	sealsFile      = "seals"
 	setAsidePrefix = "set-aside-"
 	// maxSetAside limits those folders. A sender's word that there was an override is enough to make one, and it may lie.
 	maxSetAside = 8
 )
 
-func (c *Cache) knownLabel() string { return label(c.self, c.ClusterID(), 0) + ": " + knownFile }
+func (c *Cache) labelOf(file string) string { return label(c.self, c.ClusterID(), 0) + ": " + file }
 
 // LoadKnown returns what SaveKnown last wrote, or nil.
-func (c *Cache) LoadKnown() (known map[partition.ID]history.Claim) {
-	err := Read(c.folder, knownFile, c.knownLabel(), func(r io.Reader) error {
-		text, err := io.ReadAll(r)
-		return errors.Join(err, json.Unmarshal(text, &known))
-	})
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			c.log.Warn("cannot read a file; it will be made anew", "file", knownFile, "error", err)
-		}
-		return nil
-	}
-	c.known = known
-	return known
-}
+func (c *Cache) LoadKnown() map[partition.ID]history.Claim { return loadMap(c, knownFile, &c.known) }
 
 // SaveKnown durably writes the partitions' newest marks, if they have changed. It may run beside a save, but not beside itself.
 func (c *Cache) SaveKnown(known map[partition.ID]history.Claim) error {
-	if maps.Equal(known, c.known) {
+	return saveMap(c, knownFile, &c.known, known)
+}
+
+// LoadSeals returns what SaveSeals last wrote, or nil.
+func (c *Cache) LoadSeals() map[int]history.Seals { return loadMap(c, sealsFile, &c.seals) }
+
+// SaveSeals is SaveKnown for each group's seals.
+func (c *Cache) SaveSeals(seals map[int]history.Seals) error {
+	return saveMap(c, sealsFile, &c.seals, seals)
+}
+
+func loadMap[K, V comparable](c *Cache, file string, saved *map[K]V) (loaded map[K]V) {
+	err := Read(c.folder, file, c.labelOf(file), func(r io.Reader) error {
+		text, err := io.ReadAll(r)
+		return errors.Join(err, json.Unmarshal(text, &loaded))
+	})
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.log.Warn("cannot read a file; it will be made anew", "file", file, "error", err)
+		}
 		return nil
 	}
-	label := c.knownLabel() // before signing, so that no file has an id that the folder lacks
+	*saved = loaded
+	return loaded
+}
+
+func saveMap[K, V comparable](c *Cache, file string, saved *map[K]V, newest map[K]V) error {
+	if maps.Equal(newest, *saved) {
+		return nil
+	}
+	label := c.labelOf(file) // before signing, so that no file has an id that the folder lacks
 	err := c.sign()
 	if err == nil {
-		err = Write(c.folder, knownFile, label, func(w io.Writer) error { return json.NewEncoder(w).Encode(known) })
+		err = Write(c.folder, file, label, func(w io.Writer) error { return json.NewEncoder(w).Encode(newest) })
 	}
 	if err == nil {
-		c.known = known
+		*saved = newest
 	}
 	return err
 }

@@ -1,0 +1,109 @@
+package lineage
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+)
+
+// A group seals each version that it issues, under a key that is in its log. So the key is in every
+// backup, and in no relay. A good seal of a version that the log lacks proves a loss, whoever shows it.
+
+const (
+	// maxKeys bounds the record. A member of an earlier release skips a key, and makes another if it leads once upgraded.
+	maxKeys = 8
+	// recentRuns is how far a seal may trail the log, in seconds of publishing, if its relay was in touch to the end.
+	recentRuns = 64
+)
+
+// Key must be random, and belongs to one group.
+type Key [32]byte
+
+func (k *Key) seal(claim history.Claim) history.Seal {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, claim.Term), uint64(claim.Version)))
+	return history.Seal{Claim: claim, MAC: max(binary.LittleEndian.Uint64(mac.Sum(nil)), 1)}
+}
+
+// sealing is the part of Refusals that makes and checks seals.
+type sealing struct {
+	keys []Key
+	// newest is made as its version is issued, so that no bit that flips later is sealed.
+	newest  history.Seal
+	feeding bool
+}
+
+func (l *Refusals) sealNewest() {
+	l.newest = history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
+	if len(l.keys) > 0 {
+		l.newest = l.keys[len(l.keys)-1].seal(l.newest.Claim)
+	}
+}
+
+// isSealed reports whether a claim is in this group's own words.
+func (l *Refusals) isSealed(t exporter.Testimony) bool {
+	return t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim).MAC == t.MAC })
+}
+
+func isSeal(t exporter.Testimony) bool {
+	return t.Kind == wire.Claim_KIND_SEALED || t.Kind == wire.Claim_KIND_PASSED_ON
+}
+
+// WantsKey reports whether a leader should put a key in the log. A log without one may be a backup from
+// before there were seals, and hearsay counts against it. So it gets none until it has been let publish.
+func (l *Refusals) WantsKey() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.keys) == 0 && l.confirmed != 0 && (l.past.live || l.past.position.Highest == 0 && len(l.uncovered) == 0)
+}
+
+// AddKey applies a key's entry.
+func (l *Refusals) AddKey(key Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.keys, key) {
+		l.keys = append(l.keys[max(0, len(l.keys)+1-maxKeys):], key)
+		l.sealNewest()
+	}
+}
+
+// SetFeeding says whether this member may feed the regions, and so send seals.
+func (l *Refusals) SetFeeding(feeding bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.feeding = feeding
+}
+
+// SealFor is exporter.Options.Seal. It gives none that could replace a relay's proof of a loss, and none to a region that is not fed.
+func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.Seal {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ahead := func(t exporter.Testimony) bool { return t.Relay == relay.Name && t.Kind != wire.Claim_KIND_HOSTS }
+	inRegion := func(w Witness) bool { return w.Region == relay.Site }
+	if !l.feeding || l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {
+		return history.Seal{}
+	}
+	if witnesses := l.witnesses(); halting(witnesses) != nil || slices.ContainsFunc(witnesses, inRegion) {
+		return history.Seal{}
+	}
+	return l.newest
+}
+
+// Borne reports whether some relay bears the log out: it was in touch with the group at about the log's end, and was told of nothing later.
+// A relay that was down by then, or has lost its folder, could not have heard of what a backup lacks.
+func (l *Refusals) Borne(claimed []exporter.Testimony) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(claimed, func(t exporter.Testimony) bool {
+		runs := l.past.runs
+		recent := len(runs) == 0 && t.Version == l.past.position.Highest || len(runs) > 0 && t.Version >= runs[max(0, len(runs)-recentRuns)].first
+		return isSeal(t) && recent && t.Heard < min(l.confirmed, l.reviewed) && !l.lacks(t) && l.isSealed(t)
+	})
+}
