@@ -268,7 +268,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
-- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md) (open)
+- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)

@@ -256,9 +256,6 @@ func TestAHostSetsItsRowsAsideBeforeAnOverrideDropsTheirTable(t *testing.T) {
 }
 
 func TestARelayConvergesAfterFaultsAroundAnOverride(t *testing.T) {
-	if knownbug.StillFails(t, `no convergence: east-relay-0`) {
-		return
-	}
 	for _, seed := range []uint64{127, 527} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRestoreFromBackup(t, seed) })
 	}

@@ -89,6 +89,8 @@ type Conn struct {
 	rate     float64
 	framedAt time.Duration
 	weight   int
+	// lastTurnBytes is for TurnBytes.
+	lastTurnBytes int
 	// ping is the last one received. Marks are dated from it, so it and its arrival are kept twice, and read so that marks look older.
 	ping, pingCopy               uint64
 	pingArrived, pingArrivedCopy time.Duration

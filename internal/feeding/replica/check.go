@@ -71,7 +71,10 @@ func (in *Inbound) ContinueChecks(now time.Duration) {
 	}
 }
 
+// ask cuts its questions to the connection's turns. No ping can leave while a message does, so on
+// a thin way back a larger one would pass for silence, and each new session would ask it again.
 func (in *Inbound) ask() {
+	in.checker.Limit(in.Peer.TurnBytes())
 	for range checksAtOnce {
 		if check := in.checker.Next(); check != nil {
 			in.Post(&wire.Message{Body: &wire.Message_Check{Check: check}})

@@ -115,3 +115,18 @@ func BenchmarkHasher(b *testing.B) {
 		})
 	}
 }
+
+func TestNoCheckIsLargerThanItsLimit(t *testing.T) {
+	const rows, limit = 2000, 1024
+	checker := NewChecker(Candidates{Rows: model(t, rows)}, NewHasher(nil), []*wire.TableSize{{Table: uint64(items), Rows: rows}}, 4096)
+	checker.Limit(limit)
+	for !checker.Done() {
+		question := checker.Next()
+		if size := proto.Size(question); size > limit+limit/10 {
+			t.Fatalf("a check has %d bytes", size)
+		}
+		if err := checker.Take(&wire.Checked{Matches: make([]byte, (len(question.Sums)+7)/8)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
