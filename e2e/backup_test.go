@@ -26,7 +26,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
 	// It takes those publishes only because the region is out of its reach.
 	c.SetCut("europe", c.Origins, true)
-	c.restartOn(backups, c.Origins...)
+	c.rollBackDisks(backups, c.Origins...)
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 3, later, nil)
 	c.SetCut("europe", c.Origins, false)
@@ -115,7 +115,7 @@ func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
 
 	c.SetCut("europe", c.Origins, true)
 	c.must(clock.Set(0))
-	c.restartOn(backups, c.Origins...)
+	c.rollBackDisks(backups, c.Origins...)
 	restarted := newTrainer(c.publisher("restarted"))
 	c.publishUsers(restarted, 2, hundredUsers(2000), nil)
 	c.must(clock.Set(2 * time.Hour))

@@ -55,7 +55,7 @@ func TestOneRelayKeepsARestoredOriginFromAcknowledging(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, c.Relays["europe"])
 	c.stopAll(c.Relays["europe"]...)
-	c.restartOn(backups, c.Origins...)
+	c.rollBackDisks(backups, c.Origins...)
 	c.startAll(c.Relays["europe"][0], c.Relays["asia"][0], c.Relays["asia"][1])
 	c.awaitStatus(`europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	for range 3 {

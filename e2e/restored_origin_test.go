@@ -18,7 +18,7 @@ import (
 // backUpOrigin restarts the origin, and returns copies of its folders.
 func (c cluster) backUpOrigin() map[*local.Process]string {
 	backups := c.moveAway(c.Origins...)
-	c.restartOn(backups, c.Origins...)
+	c.rollBackDisks(backups, c.Origins...)
 	c.awaitWhole()
 	return backups
 }

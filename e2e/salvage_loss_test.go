@@ -212,7 +212,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	c.awaitEqual(trainer)
 	c.expectNothingToMend()
 	c.SetCut("europe", c.Origins, true)
-	c.restartOn(backups, c.Origins...)
+	c.rollBackDisks(backups, c.Origins...)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, onOrigin, nil)
 	c.SetCut("europe", c.Origins, false)
 	c.awaitWhole()

@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // setAsideFolders lists the folders in which relays or hosts keep the rows that an override has replaced.
@@ -192,9 +191,6 @@ func TestARestoredOriginWaitsForTheWordOfARegion(t *testing.T) {
 }
 
 func TestARestoredOriginWaitsForTheWordOfItsOnlyRegion(t *testing.T) {
-	if knownbug.StillFails(t, "a row was acknowledged") {
-		return
-	}
 	restoreOutOfReach(t, 20, "europe")
 }
 

@@ -44,6 +44,7 @@ A *claim* is a term's id and a version that it issued. Each relay sends its clai
 It feeds nothing to the region of such a witness. Once the loss is sure it acknowledges no publish and feeds nobody. Only an override clears that.
 The loss is sure if any relay shows a [*seal*](bug-stolen-relay-makes-a-witness.md), which is a claim under the group's own MAC, or if two that cannot be repeating a lie say so.
 A group whose members have all restarted [first waits for the word of any one region](bug-restored-origin-waited-by-the-clock.md), or of [one relay that was in touch](bug-each-region-lacks-a-relay.md), if there are several regions.
+If its folders [show that they are copies](bug-only-witness-out-of-reach.md), it waits for every relay, or for an override.
 A relay's or host's folder keeps its own newest claim. A restarted copy refuses until it has reached that, and those of its neighbours.
 No host's word, and no single relay's, stops publishes or another region.
 

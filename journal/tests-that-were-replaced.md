@@ -76,3 +76,4 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 | `TestAChangeCanBeCalledOffAndServingNeedsNone` | It was named for an address, and required that a new one take no change of relays. It now asks that of `serve`, and `TestANewAddressWaitsLikeANewRelay` asks the opposite of an address. | It asserted [a bug](bug-two-relays-under-one-name.md). |
 | The mutants `level-with-one-relay` and `new-relays-import-unconfirmed` | They patch the new text. | Each plants the same bug. |
 | `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. Its assertions are the same. **Not yet checked.** | Otherwise the origin no longer waits, which was [the bug](bug-each-region-lacks-a-relay.md). |
+| Tests that publish onto a backup behind a cut: `TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord`, `TestALossIsSeenWhateverTheClockSaid`, `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows`, `TestRowsThatCannotBeMergedStayAsideForSalvage`, `TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas`; and the restart inside `backUpOrigin` | They restore with `rollBackDisks`, which hides that the folders are copies. Nothing else changed. **Not yet checked.** | An origin on copies [no longer takes those publishes](bug-only-witness-out-of-reach.md), so the tests would not reach what they check. |

@@ -18,7 +18,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
@@ -31,7 +30,7 @@ func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
 
 // sealFor gives none while a group is unchecked, or the relay could bear the log out with that.
 func (o *origin) sealFor(group int, relay replica.Identity, heard time.Duration) history.Seal {
-	if !o.checked[group].Load() {
+	if !o.checking.checked[group].Load() {
 		return history.Seal{}
 	}
 	return o.ledgers[group].Refusals().SealFor(relay, heard)
@@ -63,47 +62,7 @@ func (o *origin) checkNotBehind(number int) error {
 	if err := o.ledgers[number].Refusals().Halted(now); err != nil {
 		return status.Errorf(codes.Unavailable, "group %d: %v", number, err)
 	}
-	if !o.checked[number].Load() {
-		return status.Errorf(codes.Unavailable, "group %d: all its members have restarted, and only a region can show that they are not on a backup: "+
-			"connect any relay that was up when they stopped, or all the relays of any one region", number)
-	}
-	return nil
-}
-
-// checkAgainstRegions lets each group go on once some relay bears its log out, or all the relays of some region have made their claims, and those do not halt it.
-// Any region will do, so neither one relay nor one region that is cut off stops publishes. For that reason an only region is not waited for.
-func (o *origin) checkAgainstRegions(ctx context.Context) {
-	var heardAt time.Duration
-	for now := range clock.Ticks(ctx, group.TickEvery) {
-		regions, testifiers := o.watcher.Current().Regions, o.replica.Testifiers()
-		if !slices.ContainsFunc(regions, func(region config.Region) bool {
-			return !slices.ContainsFunc(region.Relays.Names(), func(relay string) bool { return !testifiers[relay] })
-		}) {
-			heardAt = 0
-		} else if heardAt == 0 {
-			heardAt = clock.Now()
-		}
-		o.noRegionWhole.Store(heardAt == 0)
-		all := true
-		o.groups.do(func(node *group.Node, _ time.Duration) {
-			for number, l := range o.ledgers {
-				heard := heardAt != 0 && l.Refusals().ReviewedAfter(heardAt) || l.Refusals().Borne(o.replica.Testimonies(number))
-				if len(regions) < 2 || heard && l.Refusals().Halted(now) == nil {
-					node.SetChecked(number)
-				}
-				o.checked[number].Store(len(regions) < 2 || node.Checked(number))
-				all = all && node.Checked(number)
-			}
-		})
-		if all {
-			return
-		}
-	}
-}
-
-// awaitsRegion reports whether a group is held up by missing relays, for longer than any start takes.
-func (o *origin) awaitsRegion(number int) bool {
-	return !o.checked[number].Load() && o.noRegionWhole.Load() && clock.Now() >= time.Duration(o.hearingUntil.Load())
+	return o.checkChecked(number)
 }
 
 // hearRelays ends the wait that follows a start as soon as every relay has made its claims, and the groups have looked at them.
@@ -165,6 +124,7 @@ func termEntry(afterRestart bool) []byte {
 }
 
 func (o *origin) overrideEntry(group int) []byte {
+	o.checking.overridden[group].Store(true)
 	return ledger.OverrideEntry(time.Now(), ledger.TermID(rand.Uint64(), true), o.ledgers[group].Refusals().LostEra())
 }
 
@@ -176,7 +136,8 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRe
 	var behind []int
 	led := *o.terms.Load()
 	for number := range led {
-		if len(o.ledgers[number].Refusals().Ahead(clock.Now())) > 0 && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
+		unsettled := len(o.ledgers[number].Refusals().Ahead(clock.Now())) > 0 || o.awaitedRelays(int(number)) != nil
+		if unsettled && (len(request.Groups) == 0 || slices.Contains(request.Groups, number)) {
 			behind = append(behind, int(number))
 		}
 	}
@@ -186,10 +147,14 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRe
 	response := &freshetv1.AcceptLossResponse{Outcomes: map[uint32]string{}}
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range node.Terms() {
-			ahead := o.ledgers[number].Refusals().Ahead(now)
-			if len(ahead) > 0 && slices.Contains(behind, int(number)) {
+			switch ahead, awaited := o.ledgers[number].Refusals().Ahead(now), o.awaitedRelays(int(number)); {
+			case !slices.Contains(behind, int(number)):
+			case len(ahead) > 0:
 				node.RecordOverride(int(number))
 				response.Outcomes[number] = "goes on from its own rows, which replace the newer ones of " + strings.Join(ahead, ", ")
+			case awaited != nil:
+				node.RecordOverride(int(number))
+				response.Outcomes[number] = "goes on from its own rows, which replace any newer ones of " + strings.Join(awaited, ", ")
 			}
 		}
 	})

@@ -52,7 +52,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		}
 		if s.Leading {
 			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())
-			g.AwaitsRegion = o.awaitsRegion(s.Group)
+			g.AwaitsRegion, g.AwaitedRelays = o.awaitsRegion(s.Group), o.awaitedRelays(s.Group)
 		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")

@@ -93,10 +93,7 @@ type origin struct {
 	checkup  *checkup
 	// hearingUntil is when a node that has started on a folder with data may take publishes; see hearRelays.
 	hearingUntil atomic.Int64
-	// checked has group.Node.Checked for each group; see checkAgainstRegions.
-	checked []atomic.Bool
-	// noRegionWhole says that every region has a relay which has made no claim since the start.
-	noRegionWhole atomic.Bool
+	checking     checking
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 }
@@ -130,6 +127,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	o.enrol(folder, id)
+	if id == clusterid.None {
+		if err := disk.MarkCopy(folder); err != nil {
+			return fmt.Errorf("data folder %s: %w", folder, err)
+		}
+	}
+	o.checking.copied = disk.IsCopy(folder)
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
 	if err := o.asides.removeUnfinished(); err != nil {
 		return err
@@ -177,7 +180,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
 	o.terms.Store(new(map[uint32]uint64))
-	o.checked = make([]atomic.Bool, o.shape.Groups)
+	o.checking.checked, o.checking.overridden = make([]atomic.Bool, o.shape.Groups), make([]atomic.Bool, o.shape.Groups)
 	return o
 }
 
@@ -242,7 +245,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.hearRelays(life); return nil })
-	tasks.Go(func() error { o.checkAgainstRegions(life); return nil })
+	tasks.Go(func() error { o.checkAndMark(life, o.asides.folder); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.mergeAsides(life); return nil })

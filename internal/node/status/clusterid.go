@@ -129,6 +129,14 @@ func (m *merger) warnOfRelaysAhead() {
 
 func (m *merger) warnOfUncheckedGroups() {
 	for _, origin := range m.origins {
+		for _, group := range origin.Groups {
+			if len(group.AwaitedRelays) > 0 {
+				m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has started on copies of its folders, which may be a backup, "+
+					"and has not heard from %s that they lack nothing. Start, connect or replace those, or restart the origin on its own folders. "+
+					"If these are the newest that are left, `freshet override --accept-data-loss` goes on without them", strings.Join(group.AwaitedRelays, ", "))
+				return
+			}
+		}
 		if slices.ContainsFunc(origin.Groups, (*report.Group).GetAwaitsRegion) {
 			m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has restarted whole, and only a region can show "+
 				"that it is not on a backup, but each has a relay that has not connected since. Start or replace the missing relays of any one region")

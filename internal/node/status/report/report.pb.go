@@ -823,6 +823,8 @@ type Group struct {
 	RelaysAhead []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
 	// This leader takes no publish, because its group has restarted whole and every region has a relay that has not spoken since.
 	AwaitsRegion bool `protobuf:"varint,41,opt,name=awaits_region,json=awaitsRegion,proto3" json:"awaits_region,omitempty"`
+	// It takes none because it has started on a copy of its folder, and these relays have not spoken since.
+	AwaitedRelays []string `protobuf:"bytes,42,rep,name=awaited_relays,json=awaitedRelays,proto3" json:"awaited_relays,omitempty"`
 	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
 	SetAside      []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -934,6 +936,13 @@ func (x *Group) GetAwaitsRegion() bool {
 		return x.AwaitsRegion
 	}
 	return false
+}
+
+func (x *Group) GetAwaitedRelays() []string {
+	if x != nil {
+		return x.AwaitedRelays
+	}
+	return nil
 }
 
 func (x *Group) GetSetAside() []string {
@@ -1722,7 +1731,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xe0\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x87\x03\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1736,7 +1745,8 @@ const file_report_proto_rawDesc = "" +
 	"divergence\x12\x18\n" +
 	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12#\n" +
-	"\rawaits_region\x18) \x01(\bR\fawaitsRegion\x12\x1b\n" +
+	"\rawaits_region\x18) \x01(\bR\fawaitsRegion\x12%\n" +
+	"\x0eawaited_relays\x18* \x03(\tR\rawaitedRelays\x12\x1b\n" +
 	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// rollBackDisks is restartOn, for disks that are rolled back beneath their file systems. No node can see that its folder is a copy.
+func (c cluster) rollBackDisks(folders map[*local.Process]string, nodes ...*local.Process) {
+	c.t.Helper()
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		c.must(os.RemoveAll(node.Data))
+		if folder, given := folders[node]; given {
+			c.must(restore(node.Data, folder))
+			c.must(os.RemoveAll(filepath.Join(node.Data, disk.OriginalFile)))
+		}
+	}
+	c.startAll(nodes...)
+}
+
+// Asia answers, and has heard of nothing since the backup. The origin is restarted once more, and one node has no backup.
+func TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride(t *testing.T) {
+	plan := smallest()
+	plan.Regions, plan.Copies, plan.Cuttable = []string{"asia", "europe"}, 0, true
+	c := start(t, plan)
+	trainer, lost := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	backups := c.backUpOrigin()
+	c.stopAll(c.Relays["asia"]...)
+	c.publishUsers(trainer, 1, lost, nil)
+	c.awaitEqualOn(trainer, c.Relays["europe"])
+	c.SetCut("europe", c.Origins, true)
+	c.SetCut("europe", c.Relays["asia"], true)
+	delete(backups, c.Origins[2])
+	c.restartOn(backups, c.Origins...)
+	c.startAll(c.Relays["asia"]...)
+	c.awaitWhole()
+	c.stopAll(c.Origins...)
+	c.startAll(c.Origins...)
+	c.awaitStatus(`started on copies of its folders.*has not heard from europe-relay-1, europe-relay-2`)
+	c.expectNoAcknowledgement(trainer.publisher)
+
+	c.mustCommand("override", "--accept-data-loss")
+	trainer.publisher = c.publisher("restarted")
+	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	c.SetCut("europe", c.Origins, false)
+	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
+}
+
+// No design can pass this, unless a loss of power stops publishes for as long as a region is cut off.
+func TestAnOriginOnDisksThatWereRolledBackWaitsForItsOnlyRegion(t *testing.T) {
+	if knownbug.StillFails(t, "a row was acknowledged") {
+		return
+	}
+	plan := smallest()
+	plan.Copies, plan.Cuttable = 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.SetCut("europe", c.Origins, true)
+	c.rollBackDisks(backups, c.Origins...)
+	for range 20 {
+		c.expectNoAcknowledgement(trainer.publisher)
+	}
+}
+
+// The operator follows docs/recovery.md, "If the newer folders still exist".
+func TestPublishesThatABackupAcknowledgedOutliveTheReturnToNewerFolders(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.Cuttable = 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	kept, newest, onBackup := hundredUsers(0), hundredUsers(1000), hundredUsers(2000)
+	c.publishUsers(trainer, 1, kept, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, newest, nil)
+	newer := c.moveAway(c.Origins...)
+	c.SetCut("europe", c.Origins, true)
+	c.rollBackDisks(backups, c.Origins...)
+	c.publishUsers(trainer, 3, slices.Concat(kept[:50], onBackup), kept[50:])
+
+	used := c.moveAway(c.Origins...)
+	c.SetCut("europe", c.Origins, false)
+	c.restartOn(newer, c.Origins...)
+	c.awaitWhole()
+	snapshot := t.TempDir()
+	if output, err := c.salvageLossCommand(snapshot, slices.Collect(maps.Values(used))).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.mustCommand("import", snapshot)
+	c.mustCommand("redelete", snapshot)
+	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(kept, newest, onBackup)))
+}
