@@ -16,6 +16,8 @@ The old rows are kept until it comes, and no lookup waits only for a renewal.
 or a second time, the rows of all its partitions were lost, though time was left. Now the host is asked once more, with a request for each partition:
 `TestAPartitionAtTheBoundTakesNoOthersRowsWithIt` and `test_a_partition_at_the_bound_takes_no_others_rows_with_it`.
 
+**Run again.** `tangle` 88217 and `tombstones` 412012 each held once with the new Go client, against nodes from before answers had checksums. A seed does not fix the timing, so that proves little by itself.
+
 **Cost.** A word of memory for each row of a lookup. A host that is close to the bound gets more calls from lookups that are held up elsewhere, at most one for each hedging delay. An expired answer costs a call for each of its partitions.
 
 **Limits.** Rows are still given up if their hosts refuse the renewal, or if an answer is good for less than about two hedging delays.
