@@ -96,12 +96,10 @@ var plants = []plant{
 		r.Repeats[i].Versions[0]++
 	}},
 	{"fencing", "a replaced writer that is acknowledged", func(r *Record, t *verdict) {
-		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool { return b.Fenced && b.Writer == "by-hand" })]
-		b.Versions = []uint64{1}
+		fencedBatch(r, t).Versions = []uint64{1}
 	}},
 	{"fencing", "a replaced writer's value that is served", func(r *Record, t *verdict) {
-		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool { return b.Fenced && b.Writer == "by-hand" })]
-		b.Rows[0], b.Hashes[0] = hotRow(t), 1 // On a slow machine there may be no such batch of the exact table.
+		b := fencedBatch(r, t)
 		answer(r, aHost, b.Done, Seen{b.Rows[0], 1, b.Hashes[0]})
 	}},
 	{"scan", "a scan with a row twice", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
@@ -175,6 +173,18 @@ func denyAll(r *Record, denied ...int) (denials []Denial) {
 		denials = append(denials, Denial{h.Name, denied})
 	}
 	return denials
+}
+
+// fencedBatch returns a write of an exact row that was sent under a replaced epoch. A slow run may have none, and is given one.
+func fencedBatch(r *Record, t *verdict) *Batch {
+	for _, b := range r.Batches {
+		if b.Fenced && b.Writer == "by-hand" && b.Hashes[0] != 0 && !t.rounded(b.Rows[0]) {
+			return b
+		}
+	}
+	b := &Batch{Writer: "ghost", Rows: []int32{hotRow(t)}, Hashes: []uint64{1}, Sent: r.Settled, Done: r.Settled, Fenced: true}
+	r.Opens, r.Batches = append(r.Opens, Open{"ghost", 1, time.Second}), append(r.Batches, b)
+	return b
 }
 
 func found(s Seen) bool { return s.Hash != 0 }
