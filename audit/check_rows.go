@@ -150,10 +150,12 @@ func (v *verdict) explain(a Answer, s Seen) {
 	}
 	sent := w.Sent
 	if overridden && (!w.acked || v.mayBeLost(w.Sent, w.Done)) {
-		// A rounded row may be sent the same bytes twice. The override may have raised the last such write that was safe, and not this one.
+		// A rounded row may be sent the same bytes twice. The override may have raised not this write,
+		// but the last such one that was safe or, if none was, the first.
+		first := true
 		for _, f := range v.facts[s.Row][:i] {
-			if f.Hash == s.Hash && f.Version/era < s.Version/era && !f.unsure {
-				sent = min(w.Sent, f.sent)
+			if f.Hash == s.Hash && f.Version/era < s.Version/era && (first || !f.unsure) {
+				sent, first = min(w.Sent, f.sent), false
 			}
 		}
 	}

@@ -23,6 +23,7 @@ func TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder(t *testing.T) {
 	}{
 		{"the same bytes were sent again, with no answer", []*Batch{loaded, deleted, write(26*second, value, 0)}, value, true},
 		{"they were acknowledged again, and lost with the delete", []*Batch{loaded, deleted, write(26*second, value, 30)}, value, true},
+		{"their first write may have been lost too", []*Batch{write(20*second, value, 10), deleted, write(26*second, value, 30)}, value, true},
 		{"they were acknowledged again, and not lost", []*Batch{loaded, deleted, write(32*second, value, 30)}, value, false},
 		{"they were that, and then sent with no answer", []*Batch{loaded, deleted, write(32*second, value, 30), write(36*second, value, 0)}, value, false},
 		{"they were sent after the override", []*Batch{loaded, deleted, write(45*second, value, 0)}, value, false},

@@ -59,7 +59,7 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 | test | what was wrong | what it is now | what shows that it still catches a breach |
 |---|---|---|---|
 | The checker `partial` | It took a host for steady if it answered every sweep. Those are 0.7 s apart, and near the bound a host refuses a partition for less than that. | The audit overhears the refusals that the Go `Reader` is given. A missing partition is excused only if every steady host refused that partition in that lookup, and for at most 1.5 s in a row. For Python only the partition that a refusal's text names is excused. An answer that expired excuses nothing. | Three new entries in `planted`, and six cases of `TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment`. It still failed `tombstones` 412012, on the `Reader`'s own faults. |
-| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed older than the row, as in the records of `restore-aside` and `override-ahead` with seed 695245. | If that write was never acknowledged, or may have been lost, the row is dated from the last write of those bytes that was safe. Nothing changes for a write that was sent after the override. A first replacement went by the earliest such write, which excused too much. | Six cases of `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder`, of which the first replacement missed three. |
+| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed older than the row, as in the records of `restore-aside` and `override-ahead` with seed 695245. | If that write was never acknowledged, or may have been lost, the row is dated from the last write of those bytes that was safe, or from the first if none was. Nothing changes for a write that was sent after the override. A first replacement always went by the first, which excused too much. | Six cases of `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder`, of which the first replacement missed three. |
 | The scenario `restore-catalog` | It asked every host for row 7 of the new table. Where the plain hosts have two shards, half of them do not hold it. | It publishes a row in each partition, and every host must serve all those of its shard. | It asks each host for six or twelve rows, where it asked for one, within the same time. |
 
 ## In the Python client, not yet checked
