@@ -17,3 +17,4 @@ Python does not mark such a frame. It is known by its arguments, or by its funct
 
 **Cost.** After a signal, a finished edit of a tower by hand is not published either, unless a step, `mark` or `flush` has followed it.
 Nor are the statistics that BatchNorm has gathered since the last update.
+A handler that calls `close` and then `sys.exit(0)` now often ends with that error in place of status 0. One that only calls `sys.exit` does not.
