@@ -26,7 +26,8 @@ In the audit's `large-layers --seed 4242`, layers of up to 3 MB cross a mesh of 
 ## The fix
 
 A relay does not leave a source that works until the layer under way has arrived, for at most the bound. The layer with the lowest floor goes first.
-Once any is pressed, a connection sends its partitions' layers one after another, by deadline. One that is due, with under a quarter of the bytes, does not wait.
+Once any is pressed, a connection sends its partitions' layers one after another, by deadline. One with under a quarter of the bytes goes ahead when the bound needs that.
+At first it went ahead for its target too, and a tester starved a large layer for good behind 23 small ones.
 
 ## Tests
 

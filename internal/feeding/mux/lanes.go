@@ -135,8 +135,9 @@ func (c *Conn) countTurn(turn Turn, bytes int) {
 
 // neediestLayers returns the place in the layers' queue of the stream whose turn it is. That is the first, unless some target
 // needs more than an even part of the lane. Then streams go one after another, by their deadlines: layers that cross side
-// by side all arrive as late as the last, with values as old as the first. But one that is due and much smaller does not
-// wait behind a large one, which may take longer than the bound. The connection's lock is held.
+// by side all arrive as late as the last, with values as old as the first. But a much smaller one does not miss the bound
+// behind a large one, which may take longer than that. It goes ahead only for the bound: many that went ahead for
+// their target could take the whole lane. The connection's lock is held.
 func (c *Conn) neediestLayers(now time.Duration) (place int) {
 	if !c.hasBudget() {
 		return 0
@@ -144,19 +145,20 @@ func (c *Conn) neediestLayers(now time.Duration) (place int) {
 	queue := c.queues[LayerLane]
 	evenPart := c.credit.share * c.rate / float64(len(queue))
 	bound := func(place int) priority.Due { return queue[place].demand[LayerLane].Bound }
-	smallestDue := -1
+	pressed, smallestDue := false, -1
 	for i, stream := range queue {
 		if bound(i).By < bound(place).By || bound(i).By == bound(place).By && stream == c.lastLayers {
 			place = i
 		}
-		if stream.demand[LayerLane].Target.Rate(now, c.rate) > evenPart && (smallestDue < 0 || bound(i).Bytes < bound(smallestDue).Bytes) {
+		pressed = pressed || stream.demand[LayerLane].Target.Rate(now, c.rate) > evenPart
+		if bound(i).Rate(now, c.rate) > evenPart && (smallestDue < 0 || bound(i).Bytes < bound(smallestDue).Bytes) {
 			smallestDue = i
 		}
 	}
 	switch {
-	case smallestDue < 0:
+	case !pressed:
 		return 0
-	case muchSmaller*bound(smallestDue).Bytes < bound(place).Bytes:
+	case smallestDue >= 0 && muchSmaller*bound(smallestDue).Bytes < bound(place).Bytes:
 		return smallestDue
 	}
 	return place

@@ -22,7 +22,8 @@ func TestLayersGoByDeadlineButASmallOneThatIsDueDoesNotWait(t *testing.T) {
 		"the earlier deadline":      {[]*Stream{layer(9000, 9*time.Second), layer(5000, 8*time.Second)}, 1},
 		"the one that is under way": {[]*Stream{layer(1e6, 0), overdue}, 1},
 		"a small one that can wait": {[]*Stream{layer(100, 9*time.Second), overdue}, 1},
-		"a small one that is due":   {[]*Stream{overdue, layer(900, time.Second)}, 1},
+		"a small one that is due":   {[]*Stream{overdue, layer(900, time.Second/2)}, 1},
+		"one past only its target":  {[]*Stream{layer(100, time.Millisecond), overdue}, 1},
 	} {
 		c := &Conn{rate: 1000, credit: layerCredit{share: 1}, lastLayers: overdue}
 		c.queues[LayerLane] = each.queue
