@@ -6,11 +6,14 @@
 
 **Cause.** Origin nodes and relays charge their refusals to the link, but a plain host has no share to charge. Most of a refusal's bytes are the kernel's, which answers a SYN before the node hears of it.
 
-**Fix.** Where it cannot charge a refusal, a node tells an address why 20 times in a minute. Then it has the kernel [drop that address's SYNs](../internal/network/port/blocklist.go) for a minute, with a filter on the listening socket.
+**Fix.** A node tells an address why 20 times in a minute. Then it has the kernel [drop that address's SYNs](../internal/network/port/blocklist.go) for a minute, with a filter on the listening socket.
 That also stops the caller's 2 KB of TLS. The same case now fills 13% of the budget in its first window, and next to nothing afterward.
 
-**Tests.** `TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget`, and without root `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile`.
+At first only plain hosts did so. A tester then put a link at 3.8 times its budget with a relay's refusals, which a charge does not hold back.
 
-**Cost.** Such a caller sees timeouts in place of the reason. If its address is in no site and is shared with a relay or host, as behind NAT, that node's new connections wait too.
+**Tests.** `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes`, `TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget`, and without root `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile`.
+
+**Cost.** Such a caller sees timeouts in place of the reason. If its address is shared with a host or an unlisted relay, as behind NAT, that node's new connections wait too.
 
 **What it leaves.** [The first tries](bug-first-try-of-a-refused-client.md) of each address. A node blocks 128 addresses at a time, and only on Linux, where the kernel allows socket filters. It resets the others without a word.
+The address of a listed origin node or relay is never blocked, since the kernel cannot tell a feed's SYN from a client's. So a client on such a machine that keeps trying is only charged for.

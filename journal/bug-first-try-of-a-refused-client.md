@@ -6,7 +6,7 @@
 
 **Cause.** A client sends about 2 KB to begin TLS before it can learn that the node is in another site. It is not a node, and has no share of any budget.
 
-**Tried.** Readers no longer try again, which took the same case from 2.04 to 1.06. A node now [stops answering](bug-callers-in-no-budget.md) a caller that keeps trying, after about 10 KB of refusals.
+**Tried.** Readers no longer try again, which took the same case from 2.04 to 1.06. A node now [stops answering](bug-callers-in-no-budget.md) a caller that keeps trying, after about 10 KB of refusals, unless it has a listed node's address.
 
 **Why nothing can help.** A client that starts with only an address knows nothing of the sites, and must send to learn: it cannot tell a node of its own site, which it must call, from one of another.
 So each sends at least a SYN, which has crossed before any node hears of it. Nothing limits how many start at once, so no slack that a budget keeps is enough. A smaller first message would only raise that number.

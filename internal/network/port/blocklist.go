@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// Even a refusal puts some hundreds of bytes on a link, most of them the kernel's. Where no budget can be
-// charged for them, a caller that keeps trying gets no answer at all: the kernel drops its SYNs.
+// Even a refusal puts some hundreds of bytes on a link, most of them the kernel's. A charge can slow the feeds,
+// but not those. So a caller that keeps trying gets no answer at all: the kernel drops its SYNs.
 const (
 	// freeRefusals is how often an address is told why it is refused, before it is blocked.
 	freeRefusals = 20
@@ -23,7 +23,7 @@ const (
 	mostRefused = 4096
 )
 
-// blocklist counts the refusals that no budget pays for, and keeps the listener's filter. It is safe for concurrent use.
+// blocklist counts refusals, and keeps the listener's filter. It is safe for concurrent use.
 type blocklist struct {
 	listener *net.TCPListener
 
@@ -86,7 +86,9 @@ func (p *Port) keepReleasing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			p.blocklist.release(now, func(caller, called netip.Addr) bool { return p.Sites.Place(caller, called) == p.Sites.Own() })
+			p.blocklist.release(now, func(caller, called netip.Addr) bool {
+				return p.Sites.Place(caller, called) == p.Sites.Own() || p.Sites.HasNode(caller)
+			})
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package port
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/network/sites"
 )
 
 func TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile(t *testing.T) {
@@ -77,5 +80,39 @@ func TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile(t *testing.T) {
 		wantBlocked()
 		b.release(now.Add(blockFor), nobody)
 		connect("after its time")
+	}
+}
+
+func TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes(t *testing.T) {
+	for node, wantAnswer := range map[string]bool{"127.0.0.1:1": true, "127.0.0.9:1": false} {
+		p, err := Listen("127.0.0.1:0", Security{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.Sites, p.Charge = sites.NewMap("training"), func(string, int) {}
+		p.Sites.Set([]sites.Site{{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, Nodes: []string{node}}})
+		ctx, stop := context.WithCancel(t.Context())
+		served := make(chan error)
+		go func() { served <- p.Serve(ctx) }()
+		try := func(patience time.Duration) error {
+			conn, err := net.DialTimeout("tcp", p.Address(), patience)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			_, _ = io.WriteString(conn, "GET /readyz HTTP/1.0\r\n\r\n")
+			_, _ = conn.Read(make([]byte, 1)) // by then the refusal has been counted
+			return nil
+		}
+		for range freeRefusals {
+			if err := try(time.Minute); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := try(2 * time.Second); (err == nil) != wantAnswer {
+			t.Errorf("with a node at %s, one more try got the error %v", node, err)
+		}
+		stop()
+		<-served
 	}
 }

@@ -51,6 +51,8 @@ type table struct {
 	defaults []netip.Prefix
 	// resolved is the same by site.
 	resolved []Site
+	// nodes has the addresses of the listed nodes.
+	nodes []netip.Addr
 }
 
 type network struct {
@@ -103,6 +105,11 @@ func (m *Map) refresh(ctx context.Context) {
 		}
 		if len(site.Networks) == 0 {
 			next.defaults = append(next.defaults, site.Subnets...)
+		}
+	}
+	for _, answer := range m.answers {
+		for _, address := range *answer {
+			next.nodes = append(next.nodes, address.Unmap())
 		}
 	}
 	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
@@ -165,6 +172,9 @@ func (m *Map) Elsewhere(caller, called netip.Addr) string {
 	}
 	return ""
 }
+
+// HasNode reports whether a listed origin node or relay has an address.
+func (m *Map) HasNode(address netip.Addr) bool { return slices.Contains(m.table.Load().nodes, address) }
 
 // Own returns the site of the node that has the map.
 func (m *Map) Own() string { return m.own }
