@@ -67,14 +67,14 @@ func (c cluster) restartOn(folders map[*local.Process]string, nodes ...*local.Pr
 	c.startAll(nodes...)
 }
 
-// contents returns the files of a folder by name. It leaves out the list of relays, which a host always writes.
+// contents returns the files of a folder by name. It leaves out the lists of relays and sites, which a host always writes.
 func (c cluster) contents(folder string) map[string]string {
 	c.t.Helper()
 	files := map[string]string{}
 	entries, err := fs.ReadDir(os.DirFS(folder), ".")
 	c.must(err)
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), "relays") {
+		if !strings.HasPrefix(entry.Name(), "relays") && !strings.HasPrefix(entry.Name(), "sites") {
 			data, err := os.ReadFile(filepath.Join(folder, entry.Name()))
 			c.must(err)
 			files[entry.Name()] = string(data)

@@ -77,3 +77,7 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 | The mutants `level-with-one-relay` and `new-relays-import-unconfirmed` | They patch the new text. | Each plants the same bug. |
 | `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. Its assertions are the same. **Not yet checked.** | Otherwise the origin no longer waits, which was [the bug](bug-each-region-lacks-a-relay.md). |
 | Tests that publish onto a backup behind a cut: `TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord`, `TestALossIsSeenWhateverTheClockSaid`, `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows`, `TestRowsThatCannotBeMergedStayAsideForSalvage`, `TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas`; and the restart inside `backUpOrigin` | They restore with `rollBackDisks`, which hides that the folders are copies. Nothing else changed. **Not yet checked.** | An origin on copies [no longer takes those publishes](bug-only-witness-out-of-reach.md), so the tests would not reach what they check. |
+
+## A host's file of sites (not yet checked)
+
+`contents` in `e2e/identity_test.go` compares folders without the list of relays, which a host always writes. It now also leaves out [the file of sites](bug-caller-admitted-at-a-start.md), for the same reason.

@@ -31,6 +31,8 @@ const (
 	// relaysFile remembers the region's relays, an address a line, so that a
 	// host can restart while the one on its command line is down or gone.
 	relaysFile = "relays"
+	// sitesFile remembers where the sites are, so that a host refuses callers of other sites while its relays are silent.
+	sitesFile = "sites"
 	// maxRemembered bounds what a relay that describes ever more addresses can make a host keep.
 	maxRemembered = 4096
 	// askPatience is how long one relay may take to answer.
@@ -67,7 +69,9 @@ type directory struct {
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
 	// sites places callers as the last relay to answer does.
-	sites *sites.Map
+	// toldSites is what that relay said, and savedSites is what the disk has.
+	sites                 *sites.Map
+	toldSites, savedSites *freshetv1.DescribeResponse
 
 	mu      sync.Mutex
 	trouble error
@@ -95,7 +99,39 @@ func newDirectory(options Options, folder disk.FS) *directory {
 		d.saved = err == nil
 		return err
 	})
+	_ = checkpoint.Read(folder, sitesFile, d.region, func(r io.Reader) error {
+		encoded, err := io.ReadAll(r)
+		saved := &freshetv1.DescribeResponse{}
+		if err = errors.Join(err, proto.Unmarshal(encoded, saved)); err == nil {
+			d.savedSites = saved
+			d.setSites(saved.Sites)
+		}
+		return err
+	})
 	return d
+}
+
+func (d *directory) setSites(described []*freshetv1.Site) {
+	d.toldSites = &freshetv1.DescribeResponse{Sites: described}
+	d.sites.Set(config.DescribedSites(described))
+}
+
+func (d *directory) rememberSites() {
+	if proto.Equal(d.toldSites, d.savedSites) {
+		return
+	}
+	err := checkpoint.Write(d.folder, sitesFile, d.region, func(w io.Writer) error {
+		encoded, err := proto.Marshal(d.toldSites)
+		if err == nil {
+			_, err = w.Write(encoded)
+		}
+		return err
+	})
+	if err != nil {
+		d.log.Warn("cannot remember where the sites are", "error", err)
+		return
+	}
+	d.savedSites = d.toldSites
 }
 
 func (d *directory) addRelays(addresses ...string) {
@@ -113,7 +149,7 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 			description, err := d.askRelay(ctx, address)
 			if err == nil {
 				d.setTrouble(nil)
-				d.sites.Set(config.DescribedSites(description.Sites))
+				d.setSites(description.Sites)
 				description.Sites = nil // clients need not hear of them
 				d.description.Store(description)
 				return description, nil
@@ -138,6 +174,7 @@ func (d *directory) join(ctx context.Context) (*freshetv1.DescribeResponse, erro
 func (d *directory) follow(ctx context.Context, own func() clusterid.ID, confirmed func(*freshetv1.DescribeResponse) bool) {
 	for {
 		d.rememberRelays(confirmed(d.description.Load()))
+		d.rememberSites()
 		if !clock.Sleep(ctx, followRest/2+rand.N(followRest)) {
 			return
 		}
@@ -200,7 +237,7 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 		if own != clusterid.None && !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
-		d.sites.Set(config.DescribedSites(told.Sites))
+		d.setSites(told.Sites)
 		next.Tables, next.Relays = told.Tables, told.Relays
 		d.description.Store(next)
 		d.setTrouble(outdated(next, told))
