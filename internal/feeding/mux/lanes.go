@@ -2,6 +2,7 @@ package mux
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
@@ -144,22 +145,27 @@ func (c *Conn) neediestLayers(now time.Duration) (place int) {
 	}
 	queue := c.queues[LayerLane]
 	evenPart := c.credit.share * c.rate / float64(len(queue))
-	bound := func(place int) priority.Due { return queue[place].demand[LayerLane].Bound }
-	pressed, smallestDue := false, -1
-	for i, stream := range queue {
-		if bound(i).By < bound(place).By || bound(i).By == bound(place).By && stream == c.lastLayers {
-			place = i
-		}
-		pressed = pressed || stream.demand[LayerLane].Target.Rate(now, c.rate) > evenPart
-		if bound(i).Rate(now, c.rate) > evenPart && (smallestDue < 0 || bound(i).Bytes < bound(smallestDue).Bytes) {
-			smallestDue = i
-		}
-	}
-	switch {
-	case !pressed:
+	if !slices.ContainsFunc(queue, func(s *Stream) bool { return s.demand[LayerLane].Target.Rate(now, c.rate) > evenPart }) {
 		return 0
-	case smallestDue >= 0 && muchSmaller*bound(smallestDue).Bytes < bound(place).Bytes:
-		return smallestDue
+	}
+	place = c.earliestLayers(func(priority.Due) bool { return true })
+	large := queue[place].demand[LayerLane].Bound.Bytes
+	if small := c.earliestLayers(func(bound priority.Due) bool {
+		return muchSmaller*bound.Bytes < large && bound.Rate(now, c.rate) > evenPart
+	}); small >= 0 {
+		return small
+	}
+	return place
+}
+
+// earliestLayers returns the place of the stream with the earliest bound of those that count, or -1. Of equals, the one under way stays.
+func (c *Conn) earliestLayers(counts func(bound priority.Due) bool) int {
+	place, earliest := -1, time.Duration(math.MaxInt64)
+	for i, stream := range c.queues[LayerLane] {
+		bound := stream.demand[LayerLane].Bound
+		if counts(bound) && (place < 0 || bound.By < earliest || bound.By == earliest && stream == c.lastLayers) {
+			place, earliest = i, bound.By
+		}
 	}
 	return place
 }

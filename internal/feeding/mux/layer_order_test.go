@@ -23,6 +23,7 @@ func TestLayersGoByDeadlineButASmallOneThatIsDueDoesNotWait(t *testing.T) {
 		"the one that is under way": {[]*Stream{layer(1e6, 0), overdue}, 1},
 		"a small one that can wait": {[]*Stream{layer(100, 9*time.Second), overdue}, 1},
 		"a small one that is due":   {[]*Stream{overdue, layer(900, time.Second/2)}, 1},
+		"small ones by deadline":    {[]*Stream{overdue, layer(800, time.Second/2), layer(900, time.Second/4)}, 2},
 		"one past only its target":  {[]*Stream{layer(100, time.Millisecond), overdue}, 1},
 	} {
 		c := &Conn{rate: 1000, credit: layerCredit{share: 1}, lastLayers: overdue}
