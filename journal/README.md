@@ -220,7 +220,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
-- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [Rows with chosen ids are one long step for digests and for a refill's checks](bug-crowded-range-is-one-step.md) (open)
 - [Rows with chosen ids are one long step for digests](bug-crowded-range-is-one-step.md) (open)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
