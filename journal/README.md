@@ -211,8 +211,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
-- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
-- [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
 - [A caller that nothing places is served, outside the budget](bug-caller-that-nothing-places.md) (open)
@@ -220,16 +218,15 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
-- [Rows with chosen ids are one long step for digests and for a refill's checks](bug-crowded-range-is-one-step.md) (open)
+- [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [Rows with chosen ids are one long step for digests](bug-crowded-range-is-one-step.md) (open)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
-- [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md) (open)
+- [After a loss of power, nothing was published while each region lacked a relay](bug-each-region-lacks-a-relay.md)
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
-- [After a loss of power, nothing is published while each region lacks a relay](bug-each-region-lacks-a-relay.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
@@ -268,7 +265,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
-- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md)
+- [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
@@ -287,7 +284,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
-- [One stolen relay can halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
+- [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
+- [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)

@@ -81,3 +81,5 @@ The tester who ran the audit at 294155b replaced these. Nobody else has checked 
 ## A host's file of sites (not yet checked)
 
 `contents` in `e2e/identity_test.go` compares folders without the list of relays, which a host always writes. It now also leaves out [the file of sites](bug-caller-admitted-at-a-start.md), for the same reason.
+
+The list `systemCalls` in `internal/layering` has gained the two files that [tell a real folder from its copy](bug-only-witness-out-of-reach.md). No simulation calls them.
