@@ -245,8 +245,7 @@ func (r *run) configuration() string {
 			}
 		}
 	}
-	// The clients run on the router, which reaches every site without crossing a link.
-	fmt.Fprintf(&b, "origin:\n  site: training\n  networks: [%s/32]\n", gateway)
+	b.WriteString("origin:\n  site: training\n")
 	if l.egress > 0 {
 		fmt.Fprintf(&b, "  egress: %dkbps\n", l.egress/1000)
 	}
@@ -257,7 +256,7 @@ func (r *run) configuration() string {
 		if site == l.unlisted {
 			continue
 		}
-		fmt.Fprintf(&b, "  - name: %s\n    networks: [%s/32]\n    relays:\n", sites[site], gateway)
+		fmt.Fprintf(&b, "  - name: %s\n    relays:\n", sites[site])
 		list(site, "      ")
 	}
 	b.WriteString("links:\n")
