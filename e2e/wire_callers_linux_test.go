@@ -89,6 +89,26 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 	r.checkBudget("while a caller kept trying", back, began)
 }
 
+// The same job runs on an origin node's machine, and tries a relay.
+func TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget(t *testing.T) {
+	if knownbug.StillFails(t, `while a caller kept trying, europe>training was over its budget`) {
+		return
+	}
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
+	machine, relay, back := r.in(wireOrigin)[0].Machine, r.in("europe")[0], wireToEurope.Reverse()
+
+	began := r.now()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.verdict(back, began).AtLeast <= 1; {
+		var tries sync.WaitGroup
+		for range 100 {
+			tries.Go(func() { _, _ = r.probe(machine, relay) })
+		}
+		tries.Wait()
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.checkBudget("while a caller kept trying", back, began)
+}
+
 // As in TestAnExportFromAnotherSiteStaysWithinTheBudget, but the operator's machine is in no relay's subnet, and the file has no `networks`.
 func TestAnExportFromAMachineThatNothingPlacesStaysWithinTheBudget(t *testing.T) {
 	if knownbug.StillFails(t, `during the export, training>europe was over its budget`) {

@@ -264,6 +264,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
+- [A refused caller on a node's machine can put a link over its budget](bug-refused-caller-on-a-nodes-machine.md) (open)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)

@@ -37,6 +37,7 @@ In the second, a region that had not restarted refused twice meanwhile, for 9 s 
 
 ## What it cost
 
+Beside a layer that cannot meet the bound at all, others of over a quarter of its size miss it more often: 45 refusals in 158 lookups, against 12 in 154.
 A change of route may wait for one layer. A session that ends for a fault still loses its part of a layer.
 
 **Found by** the audit, for the list of known bugs. What is left was found by two testers, one of whom ran the audit on a new seed.
