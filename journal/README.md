@@ -274,6 +274,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
+- [Status said that a host held lost publishes before the host had saved them](bug-said-to-hold-before-it-saved.md)
 - [A salvage that followed an export into a new cluster was passed over in silence](bug-salvage-after-an-export.md)
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)

@@ -166,8 +166,8 @@ func (w *world) saveLostRows(n *node) {
 		return n.setAside[name], nil
 	}
 	for held := range n.replica.Copies {
-		if n.Role == replica.Host && held.HoldsLostRows() {
-			n.cache.Keep(held.ID)
+		if n.Role == replica.Host {
+			held.KeepIfWanted(func() bool { return n.cache.Keep(held.ID) })
 		}
 		if err := held.SetAsideIfWanted(func(state string) error { return n.cache.SetAside(held.ID, state, n.serving.Copy(held.ID), open) }); err != nil {
 			w.fatalf("%s: %v", n.Name, err)

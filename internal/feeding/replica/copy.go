@@ -48,6 +48,7 @@ type Copy struct {
 	divergence divergence
 	doubting   doubting
 	lostRows   lostRows
+	lastCopy   lastCopy
 	upkeep     upkeep
 }
 
@@ -132,6 +133,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.endRemoved()
 	c.endSilentSessions(now)
 	c.tickDoubts(now)
+	c.tickLastCopy(now)
 	c.Policy.Tick(now, peers, next)
 	c.tickHealth(now)
 	c.endNeedless()

@@ -169,6 +169,7 @@ func (c *Copy) prepare(peer *Peer, context feed.Context, message *wire.Message) 
 func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wire.Message) {
 	c := in.copy
 	sender, before := in.senderPosition(message), c.Position()
+	in.hearAnswer(context.Now, sender, message)
 	if !sender.MayFeed(before) {
 		in.rejectDiverged(context.Now, message.Position.GetCurrent())
 		return

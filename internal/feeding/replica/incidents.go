@@ -58,11 +58,13 @@ func (i *incidents) noteDoubt(now time.Duration, witness string) {
 
 // Incidents says what a relay or host has lately come through and what to do about it, or returns nil.
 func (n *Node) Incidents(now time.Duration) error {
-	i := &n.incidents
+	i, keeping := &n.incidents, n.Keeping()
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	var lostLog, memory, refill error
-	if i.lostLogUntil != 0 && now < i.lostLogUntil {
+	if onLostLog := i.lostLogUntil != 0 && now < i.lostLogUntil; onLostLog && keeping == NotYetKept {
+		lostLog = errors.New("is saving publishes that the origin has lost: until it has, stop it only with SIGTERM")
+	} else if onLostLog {
 		lostLog = errors.New("holds publishes that the origin has lost, and takes no more: restart the origin on its newest folders, " +
 			"or else see `freshet override --help`")
 	} else if i.doubtUntil != 0 && now < i.doubtUntil {

@@ -52,13 +52,6 @@ func (c *Copy) noteFallenMarks(before row.Version) {
 	}
 }
 
-// HoldsLostRows reports whether the copy may be the last to hold some publishes, and so should be kept on disk. It takes the lock.
-func (c *Copy) HoldsLostRows() bool {
-	c.RLock()
-	defer c.RUnlock()
-	return c.lostRows.found
-}
-
 // awaitsSettingAside reports whether a sender would replace rows that its log has lost, and that are not yet safe.
 func (c *Copy) awaitsSettingAside(sender, own history.Position) bool {
 	if own.Highest >= sender.Restamped || !c.Node.setsAside.Load() || c.Partition.Rows.Ceiling() == 0 {

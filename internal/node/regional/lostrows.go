@@ -39,8 +39,8 @@ func (n *Node) saveLostRows() {
 	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(n.options.Folder.String(), name)) }
 	var failure error
 	for held := range n.Replica.Copies {
-		if n.options.Saving == SaveAtStop && held.HoldsLostRows() {
-			n.Cache.Keep(held.ID)
+		if n.options.Saving == SaveAtStop {
+			held.KeepIfWanted(func() bool { return n.Cache.Keep(held.ID) })
 		}
 		err := held.SetAsideIfWanted(func(state string) error {
 			return n.Cache.SetAside(held.ID, state, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 var (
@@ -121,9 +122,14 @@ func (m *merger) warnOfRelaysAhead() {
 		for _, number := range slices.Compact(slices.Sorted(slices.Values(groups[relay]))) {
 			numbers = append(numbers, fmt.Sprint(number))
 		}
-		m.warn(originBehind, relay, "holds publishes that the origin has lost, in groups %s, and is not fed. "+
+		// Operators may take "holds" to mean that a host's folder has the rows, so that needs the host's own word.
+		finding := "holds publishes that the origin has lost"
+		if name, isHost := strings.CutPrefix(relay, lineage.HostOf); isHost && m.relays[name].GetKeeping() != report.Keeping_KEEPING_DONE {
+			finding = "must be stopped only with SIGTERM, for it may not yet have saved publishes that the origin has lost"
+		}
+		m.warn(originBehind, relay, "%s, in groups %s, and is not fed. "+
 			"Once two relays say so, nothing is published. If the origin is on old folders, restart it on the newest. If those are gone, "+
-			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", strings.Join(numbers, ", "))
+			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", finding, strings.Join(numbers, ", "))
 	}
 }
 

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,27 @@ func TestStatusWarnsUntilEveryRelayAndHostHasFollowedAnOverride(t *testing.T) {
 		}
 		if warned != each.warns {
 			t.Errorf("%s: status warns: %v", name, warned)
+		}
+	}
+}
+
+func TestStatusSaysThatAHostHoldsLostPublishesOnlyOnceItHasSavedThem(t *testing.T) {
+	const silent, done, unfinished = report.Keeping_KEEPING_UNSPECIFIED, report.Keeping_KEEPING_DONE, report.Keeping_KEEPING_UNFINISHED
+	for hosts, holds := range map[[2]report.Keeping]bool{{silent, silent}: false, {done, unfinished}: false, {done, silent}: true} {
+		s := newScene(2)
+		s.origins[1].Groups[0].RelaysAhead = []string{"a host of r1"}
+		s.hosts["h0"].Keeping, s.hosts["h1"].Keeping = hosts[0], hosts[1]
+		said := newTestRelay("r1").observe(time.Hour, s.state())
+		said.Sender = &report.Sender{Name: "r1"}
+		s.origins[1].Relays = append(s.origins[1].Relays, said)
+		text := ""
+		for _, warning := range merge(testConfig(t), s.origins).Warnings {
+			if warning.Code == "origin_behind" {
+				text = warning.Text
+			}
+		}
+		if strings.Contains(text, "holds publishes") != holds || strings.Contains(text, "SIGTERM") == holds {
+			t.Errorf("of hosts that report %v, status says %q", hosts, text)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	}
 	r.hosts.forgetLost(now)
 
-	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name)}
+	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
 	served := r.hosts.served(now, r.partitions)
 	var unserved []partition.ID

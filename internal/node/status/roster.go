@@ -119,6 +119,14 @@ func (r roster) count(now time.Duration, relay string) *report.HostCounts {
 	return counts
 }
 
+// keeping counts the hosts that have gone too, since one may have been killed while it saved.
+func (r roster) keeping() (highest report.Keeping) {
+	for _, m := range r {
+		highest = max(highest, m.report.Keeping)
+	}
+	return highest
+}
+
 // served tells for each partition whether some ready host holds it.
 func (r roster) served(now time.Duration, partitions int) []bool {
 	shards := map[partition.Shard]bool{}

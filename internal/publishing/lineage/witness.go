@@ -228,6 +228,9 @@ func (l *Refusals) Unsafe(claimed []exporter.Testimony) []exporter.Testimony {
 	return slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return t.Kind != wire.Claim_KIND_HELD || !l.lacks(t) })
 }
 
+// HostOf, before a relay's name, stands for any of its hosts.
+const HostOf = "a host of "
+
 // claimedAhead names those who are proved by their claims to be ahead.
 func (l *Refusals) claimedAhead() (names []string) {
 	for _, w := range l.witnesses() {
@@ -235,7 +238,7 @@ func (l *Refusals) claimedAhead() (names []string) {
 	}
 	for _, t := range l.uncovered {
 		if t.Kind == wire.Claim_KIND_HOSTS && t.Heard < l.confirmed {
-			names = append(names, "a host of "+t.Relay)
+			names = append(names, HostOf+t.Relay)
 		}
 	}
 	return names

@@ -79,16 +79,18 @@ func saveMap[K, V comparable](c *Cache, file string, saved *map[K]V, newest map[
 }
 
 // Keep saves a partition of a node that writes no rows as it runs, unless its file is up to date. It is a save.
-func (c *Cache) Keep(p partition.ID) {
+// It reports whether the file is up to date then.
+func (c *Cache) Keep(p partition.ID) (saved bool) {
 	for _, f := range c.held() {
 		if f.partition != p {
 			continue
 		}
-		if changed, _ := f.copy.Unsaved(); (changed > 0 || f.expired) && c.save(f) {
-			f.expired = false
-		}
-		f.kept = true
+		// After a save that failed, Expire has the copy count its changes as saved.
+		changed, _ := f.copy.Unsaved()
+		saved = changed == 0 && !f.expired && f.failure == nil || c.save(f)
+		f.expired, f.kept = f.expired && !saved, true
 	}
+	return saved
 }
 
 // SetAside writes a partition into the first folder "set-aside-N" that has no file of it,

@@ -32,3 +32,18 @@ func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
+
+func TestLostRowsThatCouldNotBeSavedAreTriedAgain(t *testing.T) {
+	folder := disk.NewMemory()
+	n := start(t, folder, owner)
+	n.write(1, rows)
+	folder.SetCapacity(4 << 10)
+	if n.Keep(0) {
+		t.Fatal("the rows are said to be saved on a full disk")
+	}
+	n.Expire(0)
+	folder.SetCapacity(1 << 20)
+	if saved := n.Keep(0); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
+		t.Errorf("the folder lacks the rows, or Keep says so: %v", saved)
+	}
+}

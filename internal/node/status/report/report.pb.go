@@ -25,6 +25,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Keeping is a replica.Keeping: how far a host is with saving rows of which it may hold the last copy.
+type Keeping int32
+
+const (
+	// It has no sign of a loss, or its release does not say.
+	Keeping_KEEPING_UNSPECIFIED Keeping = 0
+	Keeping_KEEPING_DONE        Keeping = 1
+	Keeping_KEEPING_UNFINISHED  Keeping = 2
+)
+
+// Enum value maps for Keeping.
+var (
+	Keeping_name = map[int32]string{
+		0: "KEEPING_UNSPECIFIED",
+		1: "KEEPING_DONE",
+		2: "KEEPING_UNFINISHED",
+	}
+	Keeping_value = map[string]int32{
+		"KEEPING_UNSPECIFIED": 0,
+		"KEEPING_DONE":        1,
+		"KEEPING_UNFINISHED":  2,
+	}
+)
+
+func (x Keeping) Enum() *Keeping {
+	p := new(Keeping)
+	*p = x
+	return p
+}
+
+func (x Keeping) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Keeping) Descriptor() protoreflect.EnumDescriptor {
+	return file_report_proto_enumTypes[0].Descriptor()
+}
+
+func (Keeping) Type() protoreflect.EnumType {
+	return &file_report_proto_enumTypes[0]
+}
+
+func (x Keeping) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Keeping.Descriptor instead.
+func (Keeping) EnumDescriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{0}
+}
+
 type CatalogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1226,6 +1277,8 @@ type Relay struct {
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
 	// As for a Host, over its own copies and those of its hosts.
 	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	// The highest of its hosts'.
+	Keeping Keeping `protobuf:"varint,79,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
 	// The revision of its catalog. A change of relays rests on this; see package placement.
 	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// Its region, which the origin cannot look up once the relay has been removed.
@@ -1319,6 +1372,13 @@ func (x *Relay) GetEras() []uint32 {
 		return x.Eras
 	}
 	return nil
+}
+
+func (x *Relay) GetKeeping() Keeping {
+	if x != nil {
+		return x.Keeping
+	}
+	return Keeping_KEEPING_UNSPECIFIED
 }
 
 func (x *Relay) GetCatalogRevision() uint64 {
@@ -1580,6 +1640,7 @@ type Host struct {
 	Cause     v1.UnreadyCause `protobuf:"varint,7,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
 	// For each group, how many eras have come to the copy that has seen the fewest. It is 0 if no copy has rows.
 	Eras          []uint32 `protobuf:"varint,8,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Keeping       Keeping  `protobuf:"varint,9,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1729,13 @@ func (x *Host) GetEras() []uint32 {
 		return x.Eras
 	}
 	return nil
+}
+
+func (x *Host) GetKeeping() Keeping {
+	if x != nil {
+		return x.Keeping
+	}
+	return Keeping_KEEPING_UNSPECIFIED
 }
 
 var File_report_proto protoreflect.FileDescriptor
@@ -1769,7 +1837,7 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\xdf\x03\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\x95\x04\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1779,7 +1847,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
 	"\x05ready\x18K \x03(\bR\x05ready\x12\x12\n" +
-	"\x04eras\x18N \x03(\rR\x04eras\x12)\n" +
+	"\x04eras\x18N \x03(\rR\x04eras\x124\n" +
+	"\akeeping\x18O \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
@@ -1801,7 +1870,7 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\x92\x02\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xc8\x02\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -1813,7 +1882,12 @@ const file_report_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x12.\n" +
 	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\x12\x12\n" +
-	"\x04eras\x18\b \x03(\rR\x04eras2\xaa\x01\n" +
+	"\x04eras\x18\b \x03(\rR\x04eras\x124\n" +
+	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping*L\n" +
+	"\aKeeping\x12\x17\n" +
+	"\x13KEEPING_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKEEPING_DONE\x10\x01\x12\x16\n" +
+	"\x12KEEPING_UNFINISHED\x10\x022\xaa\x01\n" +
 	"\rReportService\x12M\n" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
 	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponse2b\n" +
@@ -1832,67 +1906,71 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
+var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_report_proto_goTypes = []any{
-	(*CatalogRequest)(nil),  // 0: freshet.report.v1.CatalogRequest
-	(*CatalogResponse)(nil), // 1: freshet.report.v1.CatalogResponse
-	(*LoggedCatalog)(nil),   // 2: freshet.report.v1.LoggedCatalog
-	(*AuditRequest)(nil),    // 3: freshet.report.v1.AuditRequest
-	(*AuditResponse)(nil),   // 4: freshet.report.v1.AuditResponse
-	(*ReportRequest)(nil),   // 5: freshet.report.v1.ReportRequest
-	(*ReportResponse)(nil),  // 6: freshet.report.v1.ReportResponse
-	(*Table)(nil),           // 7: freshet.report.v1.Table
-	(*Rounding)(nil),        // 8: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),       // 9: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),       // 10: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),    // 11: freshet.report.v1.RefusedRelay
-	(*Group)(nil),           // 12: freshet.report.v1.Group
-	(*Sender)(nil),          // 13: freshet.report.v1.Sender
-	(*Sickness)(nil),        // 14: freshet.report.v1.Sickness
-	(*Link)(nil),            // 15: freshet.report.v1.Link
-	(*Relay)(nil),           // 16: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 17: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 18: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 19: freshet.report.v1.Trouble
-	(*Host)(nil),            // 20: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 21: freshet.v1.UnreadyCause
+	(Keeping)(0),            // 0: freshet.report.v1.Keeping
+	(*CatalogRequest)(nil),  // 1: freshet.report.v1.CatalogRequest
+	(*CatalogResponse)(nil), // 2: freshet.report.v1.CatalogResponse
+	(*LoggedCatalog)(nil),   // 3: freshet.report.v1.LoggedCatalog
+	(*AuditRequest)(nil),    // 4: freshet.report.v1.AuditRequest
+	(*AuditResponse)(nil),   // 5: freshet.report.v1.AuditResponse
+	(*ReportRequest)(nil),   // 6: freshet.report.v1.ReportRequest
+	(*ReportResponse)(nil),  // 7: freshet.report.v1.ReportResponse
+	(*Table)(nil),           // 8: freshet.report.v1.Table
+	(*Rounding)(nil),        // 9: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),       // 10: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),       // 11: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),    // 12: freshet.report.v1.RefusedRelay
+	(*Group)(nil),           // 13: freshet.report.v1.Group
+	(*Sender)(nil),          // 14: freshet.report.v1.Sender
+	(*Sickness)(nil),        // 15: freshet.report.v1.Sickness
+	(*Link)(nil),            // 16: freshet.report.v1.Link
+	(*Relay)(nil),           // 17: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 18: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 19: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 20: freshet.report.v1.Trouble
+	(*Host)(nil),            // 21: freshet.report.v1.Host
+	(v1.UnreadyCause)(0),    // 22: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	2,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
-	13, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	12, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	16, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	16, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	10, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
-	7,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	8,  // 7: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	9,  // 8: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	9,  // 9: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	11, // 10: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	15, // 11: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	14, // 12: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	13, // 13: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	18, // 14: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	17, // 15: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	19, // 16: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	19, // 17: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	19, // 18: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	19, // 19: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	18, // 20: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	21, // 21: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	18, // 22: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	21, // 23: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	5,  // 24: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	3,  // 25: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	0,  // 26: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	6,  // 27: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	4,  // 28: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	1,  // 29: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
+	14, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	13, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	17, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	17, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	11, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
+	9,  // 7: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	10, // 8: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	10, // 9: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	12, // 10: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	16, // 11: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	15, // 12: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	14, // 13: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 14: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	19, // 15: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	18, // 16: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	20, // 17: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	20, // 18: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	20, // 19: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	20, // 20: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	19, // 21: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	22, // 22: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	19, // 23: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	22, // 24: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 25: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	6,  // 26: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 27: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 28: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	7,  // 29: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 30: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 31: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	29, // [29:32] is the sub-list for method output_type
+	26, // [26:29] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -1905,13 +1983,14 @@ func file_report_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_report_proto_goTypes,
 		DependencyIndexes: file_report_proto_depIdxs,
+		EnumInfos:         file_report_proto_enumTypes,
 		MessageInfos:      file_report_proto_msgTypes,
 	}.Build()
 	File_report_proto = out.File

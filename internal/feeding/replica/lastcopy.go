@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A plain host has its rows only in memory. Proof that the origin has lost some comes by way of a relay, and one that
+// has restarted may give none for minutes. So a host does not wait for proof. It saves a partition as soon as a
+// relay may lack some of its rows, unless the origin's marks go on coming from another and show that the origin has them.
+
+// marksStoppedAfter is a few pings, each of which brings a mark.
+const marksStoppedAfter = 3 * time.Second
+
+// lastCopy is what a host's copy knows of whether anybody else has its rows.
+//
+// Invariant: only a mark that is later than lackedAt, and no lower than lacked, ends the suspicion.
+type lastCopy struct {
+	// lacked is the copy's ceiling when a relay last seemed to be below it, at lackedAt. It is zero if there is no suspicion.
+	lacked   row.Version
+	lackedAt time.Duration
+	// unconfirmed says that there is one, and that no mark is on its way to end it.
+	unconfirmed bool
+	// newestMark is the time of the newest mark, and markCame when a tick first saw that.
+	newestMark, markCame time.Duration
+	// kept says that the driver has saved the copy since it had reason to.
+	kept bool
+}
+
+// Keeping says how far a host is with saving rows of which it may hold the last copy.
+type Keeping uint8
+
+// The states. Of several, the highest counts.
+const (
+	// NothingToKeep is a host that has no sign of a loss, or any other node.
+	NothingToKeep Keeping = iota
+	// Kept is a host that has had such a sign, and whose folder has all the rows in question.
+	Kept
+	// NotYetKept is one whose folder does not.
+	NotYetKept
+)
+
+// hearAnswer looks at a relay's answer to a subscription. A relay that refuses does not say
+// what it has, but as a rule it has started from a disk that is not yet verified, and may be a backup.
+func (in *Inbound) hearAnswer(now time.Duration, sender history.Position, message *wire.Message) {
+	c := in.copy
+	if c.Options.Self.Role != Host || in.Receiver.State() != feed.Opening {
+		return
+	}
+	ceiling, start := c.Partition.Rows.Ceiling(), message.GetStart()
+	if message.GetEnd() != nil || start != nil && max(sender.Highest, row.Version(start.Frontier)) < ceiling {
+		c.lastCopy.lacked, c.lastCopy.lackedAt = ceiling, now
+	}
+}
+
+func (c *Copy) tickLastCopy(now time.Duration) {
+	l, timeline := &c.lastCopy, c.Partition.Timeline
+	if newest := timeline.AsOf(math.MaxUint64); newest > l.newestMark {
+		l.newestMark, l.markCame = newest, now
+	}
+	answered := l.newestMark > l.lackedAt
+	if answered && timeline.Newest() >= min(l.lacked, c.Partition.Rows.Ceiling()) {
+		l.lacked = 0
+	}
+	l.unconfirmed = l.lacked != 0 && (answered || now-l.markCame >= marksStoppedAfter)
+	l.kept = l.kept && c.holdsLostRows()
+}
+
+func (c *Copy) holdsLostRows() bool { return c.lostRows.found || c.lastCopy.unconfirmed }
+
+// KeepIfWanted calls save, with no lock held, if the copy may be the last to hold some publishes. A host's
+// driver calls it from time to time. save reports whether the copy's checkpoint is up to date.
+func (c *Copy) KeepIfWanted(save func() bool) {
+	c.RLock()
+	wanted := c.holdsLostRows()
+	c.RUnlock()
+	if !wanted {
+		return
+	}
+	kept := save()
+	c.Lock()
+	defer c.Unlock()
+	c.lastCopy.kept = kept
+}
+
+// Keeping takes each copy's lock.
+func (n *Node) Keeping() (all Keeping) {
+	if n.options.Self.Role != Host {
+		return NothingToKeep
+	}
+	for c := range n.Copies {
+		all = max(all, c.keeping())
+	}
+	return all
+}
+
+func (c *Copy) keeping() Keeping {
+	c.RLock()
+	defer c.RUnlock()
+	switch {
+	case c.lastCopy.kept && c.Partition.Changed == c.upkeep.saved:
+		return Kept
+	case c.holdsLostRows() || c.lastCopy.lacked != 0:
+		return NotYetKept
+	}
+	for _, d := range c.doubting.doubts {
+		if d.source == fromFolder && d.proved {
+			return Kept // it had such rows in an earlier life, and has no more of them than its folder did
+		}
+	}
+	return NothingToKeep
+}

@@ -1,0 +1,70 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// The relays are kept from the origin, so that they stay unverified and have no marks, as for minutes at full size.
+func TestAHostSavesItsRowsBeforeARelayThatIsBehindCanProveALoss(t *testing.T) {
+	for name, onBackups := range map[string]bool{"relays on backups": true, "empty relays": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorldWithRestores(t, oneRegionSeed(t))
+			host, relays := w.named("east-host-0"), w.withRole(replica.Relay)
+			folders := map[*node]*disk.Memory{}
+			for _, relay := range relays {
+				if folders[relay] = disk.NewMemory(); onBackups {
+					relay.cache.SaveAll()
+					folders[relay] = relay.disk.Clone()
+				}
+			}
+			w.restore(w.loseSomePublishes())
+			for _, relay := range relays {
+				w.stop(relay)
+				for _, origin := range w.withRole(replica.Origin) {
+					w.cutBothWays(relay, origin, time.Hour)
+				}
+			}
+			w.run(3 * time.Second)
+			for _, relay := range relays {
+				relay.disk = folders[relay]
+				w.start(relay)
+			}
+			w.run(5 * time.Second)
+			if keeping := host.replica.Keeping(); keeping != replica.Kept {
+				t.Errorf("the host's state is %d", keeping)
+			}
+			w.stop(host)
+			w.start(host)
+			for _, h := range w.rows {
+				if _, position := w.read(host, h); position != len(h.states)-1 {
+					w.fatalf("the host has lost the last copy of %v", h)
+				}
+			}
+		})
+	}
+}
+
+func TestAHostSavesNothingWhileItsRelaysRestartInTurn(t *testing.T) {
+	w := newWorldWithRestores(t, oneRegionSeed(t))
+	host := w.named("east-host-0")
+	for _, relay := range w.withRole(replica.Relay) {
+		for _, p := range partition.All(partitions) {
+			w.save(relay, p)
+		}
+		w.run(time.Second, w.train)
+		w.stop(relay)
+		w.start(relay)
+		w.run(target, w.train)
+		w.converge()
+	}
+	w.run(3 * time.Second)
+	if saves, keeping := host.cache.Totals().Saves, host.replica.Keeping(); saves != 0 || keeping != replica.NothingToKeep {
+		t.Errorf("the host has saved %d times, and its state is %d", saves, keeping)
+	}
+}
