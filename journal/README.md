@@ -267,6 +267,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A refused caller on a node's machine can put a link over its budget](bug-refused-caller-on-a-nodes-machine.md) (open)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
+- [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
+- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)

@@ -68,3 +68,31 @@ func TestAHostSavesNothingWhileItsRelaysRestartInTurn(t *testing.T) {
 		t.Errorf("the host has saved %d times, and its state is %d", saves, keeping)
 	}
 }
+
+// A node that cannot reach its group's leader asks the relays to set their rows aside at each try of an override, while they go on being fed.
+func TestOverridesThatAreRefusedUseOneFolderBetweenThem(t *testing.T) {
+	w := newWorldWithRestores(t, oneRegionSeed(t))
+	relay := w.named("east-relay-0")
+	refuseOverride := func() {
+		for held := range relay.replica.Copies {
+			held.AskToSetAside(held.Position().Term().ID)
+		}
+		w.run(time.Second)
+	}
+	for range 10 {
+		w.publish(w.rows)
+		w.converge()
+		refuseOverride()
+	}
+	if len(relay.setAside) != 1 {
+		w.fatalf("the relay has used %d folders", len(relay.setAside))
+	}
+
+	// What an override has then replaced must outlast the next request.
+	w.restore(w.loseSomePublishes())
+	lost := w.lostRows()
+	w.override(0)
+	w.converge()
+	refuseOverride()
+	w.checkSetAside(lost)
+}

@@ -169,7 +169,9 @@ func (w *world) saveLostRows(n *node) {
 		if n.Role == replica.Host {
 			held.KeepIfWanted(func() bool { return n.cache.Keep(held.ID) })
 		}
-		if err := held.SetAsideIfWanted(func(state string) error { return n.cache.SetAside(held.ID, state, n.serving.Copy(held.ID), open) }); err != nil {
+		if err := held.SetAsideIfWanted(func(state, outgrown string) error {
+			return n.cache.SetAside(held.ID, state, outgrown, n.serving.Copy(held.ID), open)
+		}); err != nil {
 			w.fatalf("%s: %v", n.Name, err)
 		}
 	}

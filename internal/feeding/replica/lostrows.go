@@ -23,6 +23,9 @@ type lostRows struct {
 	// asideWanted says that they should be set aside. aside names the state that was last set aside.
 	asideWanted bool
 	aside       string
+	// growing names a state since which the copy has only gone on along one history, and so has lost nothing.
+	// If that is the one set aside, a later state takes its place: an override that is refused may ask for many.
+	growing string
 }
 
 // heldClaim is the highest version that may be among the copy's rows.
@@ -59,6 +62,7 @@ func (c *Copy) awaitsSettingAside(sender, own history.Position) bool {
 	}
 	descends := own.Term() != history.Term{} && sender.TermOf(own.Highest) == own.Term()
 	if descends || c.isSetAside() {
+		c.lostRows.growing = ""
 		return false
 	}
 	c.lostRows.asideWanted = true
@@ -89,19 +93,35 @@ func (c *Copy) AskToSetAside(term uint64) {
 func (n *Node) KeepLostRows() { n.setsAside.Store(true) }
 
 // SetAsideIfWanted calls save, with no lock held, if the copy's rows should be set aside.
-// save must write them durably where nothing replaces them, unless it has a state of that name there already.
-func (c *Copy) SetAsideIfWanted(save func(state string) error) error {
+// save must write them durably where nothing else replaces them, unless it has a state of that name there already.
+// It may write over the state that is named as outgrown, if any is.
+func (c *Copy) SetAsideIfWanted(save func(state, outgrown string) error) error {
 	c.RLock()
-	wanted, state := c.lostRows.asideWanted && !c.closed, c.stateName()
+	wanted := c.lostRows.asideWanted && !c.closed
 	c.RUnlock()
 	if !wanted {
 		return nil
 	}
-	if err := save(state); err != nil {
+	state, outgrown := c.beginSettingAside()
+	if err := save(state, outgrown); err != nil {
 		return err
 	}
 	c.Lock()
 	defer c.Unlock()
 	c.lostRows.asideWanted, c.lostRows.aside = false, state
 	return nil
+}
+
+func (c *Copy) beginSettingAside() (state, outgrown string) {
+	c.Lock()
+	defer c.Unlock()
+	l := &c.lostRows
+	if state = c.stateName(); l.growing == l.aside {
+		outgrown = l.aside
+	}
+	// A copy that knows no term takes rows of any history, and one that is passing an override is still losing rows.
+	if l.growing = ""; c.heldClaim().Term != 0 && c.Partition.Rows.Frontier >= c.Position().Restamped {
+		l.growing = state
+	}
+	return state, outgrown
 }

@@ -36,7 +36,7 @@ func (c *Copy) DiscardDamage(now time.Duration) {
 	rows := c.Partition.DiscardDamaged()
 	c.Log.Error("found damage in memory, and is comparing the partition with its senders: check this machine's memory", "rows", rows)
 	c.Node.incidents.noteRepair(now)
-	c.upkeep.durable = 0
+	c.upkeep.durable, c.lostRows.growing = 0, ""
 }
 
 // ceilingDelay is how much later than a sample of the ceiling a mark must be to refute it. It

@@ -42,8 +42,8 @@ func (n *Node) saveLostRows() {
 		if n.options.Saving == SaveAtStop {
 			held.KeepIfWanted(func() bool { return n.Cache.Keep(held.ID) })
 		}
-		err := held.SetAsideIfWanted(func(state string) error {
-			return n.Cache.SetAside(held.ID, state, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
+		err := held.SetAsideIfWanted(func(state, outgrown string) error {
+			return n.Cache.SetAside(held.ID, state, outgrown, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
 		})
 		if err != nil {
 			failure = fmt.Errorf("cannot set aside rows that the origin has lost, and follows no override until it can: "+

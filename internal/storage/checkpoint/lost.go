@@ -93,9 +93,9 @@ func (c *Cache) Keep(p partition.ID) (saved bool) {
 	return saved
 }
 
-// SetAside writes a partition into the first folder "set-aside-N" that has no file of it,
+// SetAside writes a partition into the first folder "set-aside-N" that has no file of it, or has the state outgrown,
 // unless one has this state of it already. open returns a folder inside the cache's own. It is a save.
-func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name string) (disk.FS, error)) error {
+func (c *Cache) SetAside(p partition.ID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
 	// The note is written last. Its name says that the partition's file is whole, and of which state.
 	notePrefix := fmt.Sprintf("state-%04d-", p)
 	for number := 1; number <= maxSetAside; number++ {
@@ -104,12 +104,13 @@ func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name
 			return err
 		}
 		names, err := folder.List()
+		replaces := outgrown != "" && slices.Contains(names, notePrefix+outgrown)
 		switch {
 		case err != nil:
 			return err
 		case slices.Contains(names, notePrefix+state):
 			return nil
-		case slices.Contains(names, fileName(p)):
+		case slices.Contains(names, fileName(p)) && !replaces:
 			continue
 		}
 		id := c.ClusterID()
@@ -124,7 +125,11 @@ func (c *Cache) SetAside(p partition.ID, state string, copy Copy, open func(name
 			return err
 		}
 		c.log.Warn("set aside rows that the origin lacks; `freshet salvage` can read them", "partition", p, "folder", folder.String())
-		return disk.WriteNote(folder, notePrefix+state, "The name of this file says which state of a partition was set aside here.")
+		err = disk.WriteNote(folder, notePrefix+state, "The name of this file says which state of a partition was set aside here.")
+		if err == nil && replaces {
+			_ = folder.Remove(notePrefix + outgrown) // if it stays, no harm is done: the file has those rows, or later ones
+		}
+		return err
 	}
 	return fmt.Errorf("partition %d is set aside %d times already: salvage what you need of the folders %s*, and delete them", p, maxSetAside, setAsidePrefix)
 }

@@ -17,18 +17,18 @@ func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
 	}
 	n.write(1, rows)
 	for state := range 3 * maxSetAside {
-		if err := n.SetAside(0, fmt.Sprint(state), n.copy, open); (err == nil) != (state < maxSetAside) {
+		if err := n.SetAside(0, fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxSetAside) {
 			t.Fatalf("state %d: %v", state, err)
 		}
 	}
 	if len(folders) != maxSetAside {
 		t.Errorf("there are %d folders", len(folders))
 	}
-	if err := n.SetAside(0, "0", n.copy, open); err != nil {
+	if err := n.SetAside(0, "0", "", n.copy, open); err != nil {
 		t.Errorf("a state that is safe already: %v", err)
 	}
 	delete(folders, setAsidePrefix+"2")
-	if err := n.SetAside(0, "new", n.copy, open); err != nil {
+	if err := n.SetAside(0, "new", "", n.copy, open); err != nil {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
