@@ -68,7 +68,8 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if outcomes[0].Salvaged {
-		return c.reportSalvage(outcomes)
+		outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Changed + o.Added, o.Doubtful }, c.Doubtful)
+		return errors.Join(c.reportSalvage(outcomes), leftOut)
 	}
 	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
@@ -79,6 +80,24 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
 	return columns.Flush()
+}
+
+// withoutRetired takes retired tables out of a salvage's outcomes. It returns an error for each that lacks
+// some of what the salvage has, so that nobody deletes the last copy of that unawares. choice is that of --doubtful.
+func withoutRetired(all []snapshot.Outcome, count func(snapshot.Outcome) (lost, doubtful int), choice string) (inUse []snapshot.Outcome, leftOut error) {
+	for _, o := range all {
+		rows, doubtful := count(o)
+		if choice != "keep" {
+			rows += doubtful
+		}
+		if !o.Retired {
+			inUse = append(inUse, o)
+		} else if rows > 0 {
+			leftOut = errors.Join(leftOut, fmt.Errorf("table %s is retired, so %d of its rows were left as the origin has them. The other tables are not affected. "+
+				"If those rows matter, keep the salvage, remove `retired` from the configuration, and run this again with --table %[1]s", o.Table, rows))
+		}
+	}
+	return inUse, leftOut
 }
 
 // reportSalvage fails if rows were left out that may be newer than the origin's, unless the operator has chosen that.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
@@ -37,6 +38,11 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Deleted, o.DoubtfulDeletes }, c.Doubtful)
+	return errors.Join(c.report(outcomes), leftOut)
+}
+
+func (c *redeleteCommand) report(outcomes []snapshot.Outcome) error {
 	columns, doubtful, unknown := newColumns(), 0, 0
 	fmt.Fprintln(columns, "TABLE\tDELETED\tIN DOUBT\tUNKNOWN TO THE SALVAGE")
 	for _, o := range outcomes {

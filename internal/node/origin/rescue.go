@@ -33,7 +33,13 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 }
 
 func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequest) (batch.Batch, error) {
-	b, err := o.batch(ctx, &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes})
+	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes}
+	b, err := o.batch(ctx, rows)
+	if err != nil && request.DryRun { // a retired table's rows may be judged, though not published
+		if table, unknown := o.table(ctx, request.Table); unknown == nil {
+			b, err = batch.FromRows(table.ID(), rows), nil
+		}
+	}
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return b, err
 	}

@@ -58,6 +58,8 @@ type Outcome struct {
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
+	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
+	Retired bool
 }
 
 // importer is one run of an Import.
@@ -111,7 +113,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 
 func (m *importer) load(ctx context.Context, files *contents) error {
 	for _, table := range files.tables {
-		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil})
+		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil, Retired: table.Retired})
 	}
 	if m.Redelete {
 		return m.rescueDeletes(ctx, files)

@@ -87,7 +87,7 @@ func (m Import) checkSalvage(files *contents) error {
 
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
-	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun}
+	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun || s.table.Retired}
 	request.UnsureFrom, request.Guessed = uint64(salvage.Partitions[s.partition].UnsureFrom), salvage.Partitions[s.partition].Guessed
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		position := salvage.Partitions[s.partition].Position
