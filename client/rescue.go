@@ -30,7 +30,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		some := &freshetv1.RescueRequest{
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, TakeDoubtful: request.TakeDoubtful, DryRun: request.DryRun,
-			UnsureFrom: request.UnsureFrom, Guessed: request.Guessed,
+			UnsureFrom: request.UnsureFrom, Guessed: request.Guessed, Absent: request.Absent,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])

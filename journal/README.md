@@ -263,6 +263,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
+- [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A refused caller on a node's machine can put a link over its budget](bug-refused-caller-on-a-nodes-machine.md) (open)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)

@@ -384,6 +384,8 @@ type RescueRequest struct {
 	UnsureFrom uint64 `protobuf:"fixed64,12,opt,name=unsure_from,json=unsureFrom,proto3" json:"unsure_from,omitempty"`
 	// The rows were read from a log without its checkpoint. Those from unsure_from on are always in doubt.
 	Guessed bool `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// The salvaged copies have no tombstones for the deletes. They only lack those rows, at the given versions.
+	Absent bool `protobuf:"varint,14,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
 	// highest version that they had of it. Both are empty for another cluster's rows.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
@@ -393,7 +395,7 @@ type RescueRequest struct {
 	// Only count.
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, unsure_from, and 0 or 1 for each of from_log, guessed, take_doubtful and dry_run.
+	// versions, that of each term's id and after, highest, unsure_from, and 0 or 1 for each of from_log, guessed, take_doubtful, dry_run and absent.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -489,6 +491,13 @@ func (x *RescueRequest) GetUnsureFrom() uint64 {
 func (x *RescueRequest) GetGuessed() bool {
 	if x != nil {
 		return x.Guessed
+	}
+	return false
+}
+
+func (x *RescueRequest) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
 	}
 	return false
 }
@@ -963,7 +972,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xc9\x03\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xe1\x03\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -975,7 +984,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bfrom_log\x18\v \x01(\bR\afromLog\x12\x1f\n" +
 	"\vunsure_from\x18\f \x01(\x06R\n" +
 	"unsureFrom\x12\x18\n" +
-	"\aguessed\x18\r \x01(\bR\aguessed\x124\n" +
+	"\aguessed\x18\r \x01(\bR\aguessed\x12\x16\n" +
+	"\x06absent\x18\x0e \x01(\bR\x06absent\x124\n" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +

@@ -114,6 +114,9 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		return nil, lost, group.ErrNotLeader
 	}
 	for i, judged := range judgements {
+		if request.Absent {
+			judged = judged.OfAbsence()
+		}
 		judged.Verdict = judged.Weigh(rows[i].Version, row.Version(request.UnsureFrom), request.Guessed)
 		if request.FromLog && judged.MayBeFenced {
 			judged.Verdict = ledger.Doubtful

@@ -46,8 +46,8 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 		terms = append(terms, term.Id, term.After)
 	}
 	rows := &freshetv1.Rows{Table: r.Table, Ids: r.Ids, Values: r.Values, Deletes: r.Deletes}
-	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.UnsureFrom, 0, 0, 0, 0}
-	for i, flag := range []bool{r.FromLog, r.Guessed, r.TakeDoubtful, r.DryRun} {
+	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.UnsureFrom, 0, 0, 0, 0, 0}
+	for i, flag := range []bool{r.FromLog, r.Guessed, r.TakeDoubtful, r.DryRun, r.Absent} {
 		if flag {
 			words[5+i] = 1
 		}

@@ -49,6 +49,17 @@ type Judgement struct {
 	MayBeFenced bool
 	// FencedBeforeOverride says that a writer was replaced between the fork and an override, which does not undo that.
 	FencedBeforeOverride bool
+	// ChangedSinceFork says that the group has changed a Lost row after the fork, in what may be a deposed leader's tail.
+	ChangedSinceFork bool
+}
+
+// OfAbsence returns the judgement of a row that the salvaged copies merely lack, and have no tombstone for.
+// That shows a delete only if they once had the row, and they never had what the group wrote after the fork.
+func (j Judgement) OfAbsence() Judgement {
+	if j.Verdict == Lost && j.ChangedSinceFork {
+		j.Verdict = Doubtful
+	}
+	return j
 }
 
 // errOvertaken has the caller judge again.
@@ -208,7 +219,7 @@ func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salva
 	case value != nil && (exact || c.cameFromRescue(changed)) && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
 		// A publish onto a restored origin may have given the row the bytes that it had.
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
-		judgement.Verdict = Lost
+		judgement.Verdict, judgement.ChangedSinceFork = Lost, changed > fork
 	case salvaged.Version <= fork, exact && isLater(changed, salvaged.Version):
 		judgement.Verdict = Superseded
 	}

@@ -211,3 +211,18 @@ func TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork(t *testing.T) {
 		}
 	}
 }
+
+// The group went on in the fork's term, and acknowledged what it wrote there. Then it was overridden.
+func TestARowThatWasAddedAfterTheForkIsNotDeletedForBeingAbsent(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	fork := f.mustApply(changeOfRow(noon, 1, 1))
+	horizon := fork.Next(noon.Add(time.Minute))
+	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(horizon)
+	f.mustApply(changeOfRow(noon.Add(time.Second), 2, 1))
+	f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
+	got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(2), Version: horizon}}, lost)
+	if !ok || got[0].OfAbsence().Verdict != Doubtful {
+		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	}
+}

@@ -97,7 +97,7 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 		}
 		defer m.Progress.add(1/float64(len(files.tables)*partitions), len(deletes.Tombstones), 16*len(deletes.Tombstones))
 		for some := range slices.Chunk(deletes.Tombstones, chunkRows) {
-			counts, err := m.offerDeletes(ctx, files.salvage, s, some, m.TakeDoubtful)
+			counts, err := m.offerDeletes(ctx, files.salvage, s, some, false)
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 			}
 		}
 		if len(absent) > 0 {
-			counts, err := m.offerDeletes(ctx, salvage, s, absent, false)
+			counts, err := m.offerDeletes(ctx, salvage, s, absent, true)
 			if err != nil {
 				return err
 			}
@@ -146,9 +146,11 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 	}
 }
 
-func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, takeDoubtful bool) (*freshetv1.RescueResponse, error) {
+// offerDeletes offers tombstones, or rows that are only absent. Those stay if they are in doubt, whatever the operator says.
+func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool) (*freshetv1.RescueResponse, error) {
 	request := m.newRescue(salvage, s)
-	request.TakeDoubtful, request.DryRun = takeDoubtful, request.DryRun || !m.Redelete
+	request.Absent, request.TakeDoubtful = absent, m.TakeDoubtful && !absent
+	request.DryRun = request.DryRun || !m.Redelete
 	for _, deleted := range deletes {
 		request.Deletes, request.Versions = append(request.Deletes, deleted.ID), append(request.Versions, deleted.Version)
 	}
