@@ -229,6 +229,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
+- [A salvage that had merged an export overwrote newer rows](bug-export-in-a-salvage-overwrites.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)

@@ -188,6 +188,10 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			if c.Imported > forks[i] {
 				judgements[n].Verdict = Doubtful
 			}
+			// A row from beyond the salvage's position is an export's. It may be of this very history, and older than the group's.
+			if r.Version > from.Highest && judgements[n].ChangedSinceFork {
+				judgements[n].Verdict = Doubtful
+			}
 			judgements[n].MayBeFenced = c.Fenced > forks[i] && rows.Restamped <= forks[i]
 			judgements[n].FencedBeforeOverride = c.FencedBeforeOverride > forks[i]
 		}

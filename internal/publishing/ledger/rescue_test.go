@@ -226,3 +226,18 @@ func TestARowThatWasAddedAfterTheForkIsNotDeletedForBeingAbsent(t *testing.T) {
 		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
 	}
 }
+
+// The salvage has a region's folders, which were behind, and an export of the group's own history.
+func TestAnExportsRowOverwritesNothingThatTheGroupWroteLater(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	regionHad := f.mustApply(changeOfRow(noon, 1, 1))
+	region := f.history.At(regionHad)
+	exported := row.Row{Key: table.Key(1), Version: f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2)), Value: []byte{2, 0, 0, 0}}
+	f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
+	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
+	deleted := row.Row{Key: exported.Key, Version: exported.Version}
+	if got, ok := f.View().Judge(table, []row.Row{exported, deleted}, region); !ok || got[0].Verdict == Lost || got[1].Verdict == Lost {
+		t.Errorf("got %v, %v", got, ok)
+	}
+}
