@@ -66,6 +66,7 @@ type directory struct {
 	// wrong has, by address, the last answer of each node that turned out to be no relay of the region.
 	wrong map[string]wrongAnswer
 	doubt chan struct{}
+	moves moves
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
 	// sites places callers as the last relay to answer does.
@@ -226,10 +227,19 @@ func (d *directory) rememberRelays(confirmed bool) {
 
 // refresh takes the tables, the relays and the sites from a relay of the host's cluster.
 // It asks in a random order, so that one whose news is old cannot hold the host back for long.
+// One that has a relay at an address that it has left is believed only if no other answers.
 func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
-	for _, i := range rand.Perm(len(d.relays)) {
-		next := d.describe()
-		told, err := d.askRelay(ctx, d.relays[i])
+	addresses := slices.Clone(d.relays)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	for _, address := range d.moves.destinations() {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	next := d.describe()
+	var best *freshetv1.DescribeResponse
+	for _, address := range addresses {
+		told, err := d.askRelay(ctx, address)
 		if err != nil || told.Fingerprint != next.Fingerprint {
 			continue
 		}
@@ -237,12 +247,19 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 		if own != clusterid.None && !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
 			continue
 		}
-		d.setSites(told.Sites)
-		next.Tables, next.Relays = told.Tables, told.Relays
-		d.description.Store(next)
-		d.setTrouble(outdated(next, told))
+		if !d.moves.areMissedBy(told) {
+			best = told
+			break
+		}
+		best = cmp.Or(best, told)
+	}
+	if best == nil {
 		return
 	}
+	d.setSites(best.Sites)
+	next.Tables, next.Relays = best.Tables, best.Relays
+	d.description.Store(next)
+	d.setTrouble(outdated(next, best))
 }
 
 // outdated says whether the cluster has changed in a way that takes a restart.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -44,9 +43,17 @@ func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 			own = relaysToDial(h.options.Shard, recorded, described)
 			h.ownRelays.Store(new(own))
 		}
-		isFed := slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return h.isOwnRelay(peer.Remote.Name) })
-		// Relays that were all replaced while the host was away cannot tell it so. Any other relay can.
-		if hasNews || !isFed {
+		var connected placement.List
+		for _, peer := range peers {
+			if h.isOwnRelay(peer.Remote.Name) {
+				connected = append(connected, placement.Relay{Name: peer.Remote.Name, Address: peer.Remote.Address})
+			}
+		}
+		membership, _ := recorded.Membership(described.Site)
+		isFed, isReady := len(connected) > 0, node.Ready() == nil
+		isMisled := h.directory.moves.observe(membership, connected, isReady)
+		// Relays that were all replaced or moved while the host was away cannot tell it so. Any other relay can.
+		if hasNews || !isFed || isMisled || !isReady && len(connected) < len(own) {
 			h.directory.askSoon()
 		}
 		switch {
