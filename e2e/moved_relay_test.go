@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/tool/local"
@@ -27,4 +28,30 @@ func TestARelayThatIsMovedToAnotherAddressImportsThere(t *testing.T) {
 	sibling.Kill()
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, append([]*local.Process{moved}, c.Hosts...))
+}
+
+// By then its sibling would be the only importer, and a rolling upgrade must not go on to stop that one.
+func TestARelayThatTheOriginHasAtAnotherAddressIsNotReady(t *testing.T) {
+	c := start(t, smallest())
+	relay := c.Relays["europe"][0]
+	alias, err := local.FreeAddress()
+	c.must(err)
+	own := filepath.Join(t.TempDir(), "own.yaml")
+	c.writeEdited(own, relay.Address, alias)
+	relay.Kill()
+	relay.SetFlag("--config", own)
+	c.startAll(relay)
+
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	if _, err := c.fetch(relay, "/readyz"); err == nil {
+		t.Fatal("a relay that cannot import passes /readyz")
+	}
+	c.awaitTrouble([]*local.Process{relay}, "restart it with "+relay.Address+" in its own file")
+
+	relay.Kill()
+	c.writeEdited(own)
+	c.startAll(relay)
+	c.awaitReadyz(relay)
 }

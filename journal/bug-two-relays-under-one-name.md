@@ -23,7 +23,7 @@ restarts, and reaches only the old one and its old sibling. They vouch for older
 - A moved relay imports a few seconds later, and for up to a target a restarted host may have to wait for the floor.
 - If all of a shard's relays move at once and no old one confirms, they wait out the bound, and the shard refuses by then. [docs/relays.md](../docs/relays.md#replace-a-relay) says how to skip that.
 - A relay stops importing seconds after the origin's files give it a new address, whether or not it has been started there.
-- A relay whose own file gives it another address than the origin's files used to work. Now it imports nothing, and status says why. Make the files alike before the upgrade.
+- A relay whose own file gives it another address than the origin's files used to work. Now it imports nothing, and [fails `/readyz`](bug-upgrade-with-unlike-addresses.md). Make the files alike before the upgrade.
 
 **What is left, and why.** The second process also has the first one's address, as when a DNS name is pointed at it and some host still resolves the old machine.
 `TestAHostDoesNotGoBackwardBetweenTwoRelaysOfOneName` shows that, and is expected to fail. Take a relay whose sibling is out of the origin's reach.

@@ -75,7 +75,7 @@ func (m Membership) RelaysOf(shape partition.Shape, partitions []partition.ID) L
 }
 
 // WithAddressesOf returns the membership with the addresses of another list, where that has the relay.
-// A node prefers those in its own file, which may be ones that work only from where it is.
+// A node dials those in its own file, which may be newer than its catalog. A relay's own entry must have the recorded address, or it imports nothing.
 func (m Membership) WithAddressesOf(preferred List) Membership {
 	m.Relays, m.Other = slices.Clone(m.Relays), slices.Clone(m.Other)
 	for _, list := range []List{m.Relays, m.Other} {

@@ -76,11 +76,23 @@ func (r *relay) outdated(cluster *config.Config) error {
 		return nil // it is being removed, which status shows
 	case entry.Address != r.self.Address:
 		return fmt.Errorf("its file has moved it to %s: stop it, and start it there", entry.Address)
-	case r.node.Replica.Misplaced(r.node.Replica.Options().Self):
-		return fmt.Errorf("it is at %s, but the origin has recorded another address for it, so it imports nothing: if it was moved away, stop this process; "+
-			"otherwise give it that same address in its own file and every origin node's, and wait for the change of relays", r.self.Address)
 	case entry.Serves != r.self.Serves || entry.Serves && entry.Shard != r.self.Shard:
 		return errServesOther
 	}
 	return nil
+}
+
+// misplaced says whether the origin has the relay at another address than its own.
+func (r *relay) misplaced() error {
+	if !r.node.Replica.Misplaced(r.node.Replica.Options().Self) {
+		return nil
+	}
+	membership, _ := r.node.Replica.Catalog().Membership(r.region)
+	everyone := membership.Everyone()
+	at := everyone.Index(r.self.Name)
+	if at < 0 || membership.Goal().HasAt(r.self.Name, r.self.Address) {
+		return fmt.Errorf("it imports nothing until its move to %s is confirmed", r.self.Address)
+	}
+	return fmt.Errorf("it imports nothing: the origin has it at %s, not %s. If another process is there, stop this one. "+
+		"If its region reaches this one there, restart it with %[1]s in its own file. Otherwise correct the origin's files", everyone[at].Address, r.self.Address)
 }

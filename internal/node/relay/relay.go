@@ -132,6 +132,9 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 		r.lookups.Open(lookup.Source{Node: r.node, Partitions: cluster.Partitions, Pacer: r.pacer})
 		serving = &status.Serving{Shard: r.self.Shard, Ready: r.lookups.Ready}
 	}
+	// A misplaced relay can be fresh through its sibling. It must not pass for ready, or a rolling restart would stop that sibling next.
+	fresh := listener.Ready
+	listener.Ready = func() error { return cmp.Or(r.misplaced(), fresh()) }
 	r.monitor = status.NewRelay(r.node.Monitor(r.trouble), cluster.Partitions, serving)
 	listener.Metrics.MustRegister(r.monitor.Gauge(r.regionsHosts))
 	freshetv1.RegisterDirectoryServiceServer(listener.GRPC, r)
@@ -161,7 +164,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 // trouble returns what an operator should put right, or nil.
 func (r *relay) trouble() error {
 	cluster := r.watcher.Current()
-	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), cluster.Disagreement(r.node.Replica.Catalog()), r.outdated(cluster))
+	return errors.Join(r.disk.trouble(clock.Now()), r.watcher.Refusal(), cluster.Disagreement(r.node.Replica.Catalog()), cmp.Or(r.outdated(cluster), r.misplaced()))
 }
 
 // holdShare lets the relay spend its part of the links out of its region. That part follows its work, even
