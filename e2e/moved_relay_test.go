@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -54,4 +55,43 @@ func TestARelayThatTheOriginHasAtAnotherAddressIsNotReady(t *testing.T) {
 	c.writeEdited(own)
 	c.startAll(relay)
 	c.awaitReadyz(relay)
+}
+
+// As docs/relays.md says. The new relay's name sorts before the kept one, so it is the one that dials.
+func TestAShardThatHasLostBothRelaysAndTheirAddressesNeedNotWaitOutTheBound(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+
+	lost, kept := c.Relays["europe"][0], c.Relays["europe"][1]
+	lost.Kill()
+	kept.Kill()
+	dead := kept.Address
+	var err error
+	kept.Address, err = local.FreeAddress()
+	c.must(err)
+	c.Relays["europe"] = []*local.Process{kept}
+	added, err := c.AddRelay("europe", kept.Shard)
+	c.must(err)
+	added.Kill()
+	added.Name = "europe-relay-0"
+	added.SetFlag("--name", added.Name)
+	added.SetFlag("--tls", c.Credentials(trust.Relay, added.Name))
+	c.must(c.RemoveRelays()) // which only writes the file
+	c.must(c.Certify())
+	c.restartOn(nil, added)
+	own := filepath.Join(t.TempDir(), "own.yaml")
+	c.writeEdited(own, kept.Address, dead)
+	kept.SetFlag("--config", own)
+	kept.SetFlag("--listen", kept.Address)
+	c.restartOn(nil, kept)
+	c.awaitTrouble([]*local.Process{kept}, "restart it with "+kept.Address+" in its own file")
+
+	kept.Kill()
+	c.writeEdited(own)
+	c.startAll(kept)
+	c.awaitReadyz(kept)
+	c.publishUsers(trainer, 2, hundredUsers(0), nil)
+	c.awaitEqualOn(trainer, []*local.Process{kept, added})
 }

@@ -296,6 +296,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
+- [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [An upgrade stopped a region whose files gave its relays different addresses](bug-upgrade-with-unlike-addresses.md)
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)

@@ -93,7 +93,7 @@ func (m *merger) describeChange(membership placement.Membership, evidence placem
 		return m.describeProgress(awaited.Unready[0].Name, membership.Relays) + andMore(len(awaited.Unready)-1)
 	case len(awaited.Unconfirmed) > 0:
 		return fmt.Sprintf("the new relays wait out the staleness bound, since the old have not confirmed the change (%s). "+
-			"To skip that, start an old one, or give a new relay the name and the address of one that is gone for good", strings.Join(awaited.Unconfirmed.Names(), ", "))
+			"To skip that, start an old one, or let a new relay stand in for one that is gone for good: see docs/relays.md", strings.Join(awaited.Unconfirmed.Names(), ", "))
 	}
 	return "the new list is about to take over"
 }
