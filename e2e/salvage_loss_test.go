@@ -413,3 +413,20 @@ func TestASalvageTakesTheNewerOfAnExportsRowAndARegions(t *testing.T) {
 		}
 	}
 }
+
+// Only the host is ahead of the backup, so the restored origin takes publishes, and is exported.
+func TestASalvageRefusesAnExportOfARestoredOrigin(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host := newTrainer(c.publisher("trainer")), c.Hosts[0]
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.publishUsers(newTrainer(c.publisher("restarted")), 2, hundredUsers(1000), nil)
+	exported := t.TempDir()
+	c.mustCommand("export", exported)
+	if output, err := c.salvage(t.TempDir(), exported, host.Data); err == nil || !strings.Contains(string(output), "another history") {
+		t.Errorf("the salvage ended with the error %v: %s", err, output)
+	}
+}

@@ -230,6 +230,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [A salvage that had merged an export overwrote newer rows](bug-export-in-a-salvage-overwrites.md)
+- [An export of a restored origin made a salvage drop the regions' last copies](bug-export-of-a-restored-origin.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
@@ -267,10 +268,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A refused caller on a node's machine can put a link over its budget](bug-refused-caller-on-a-nodes-machine.md) (open)
+- [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
-- [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
-- [A relay does not converge after a restore and an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)

@@ -13,4 +13,4 @@ That wrote older values over 1,965 rows that had been waiting for the region, ad
 
 **Cost.** Each file of the export is in memory while it is merged. An export of an earlier release is refused, since it may be a salvage.
 
-**Left.** An export does not record its history, so only an override between it and the folders is noticed. A row that was both written and deleted while its file was being exported comes back, if a region has only the write.
+**Left.** A row that was both written and deleted while its file was being exported comes back, if a region has only the write.

@@ -192,7 +192,9 @@ type ListResponse struct {
 	// The page is the state of its rows as of this version.
 	AsOf uint64 `protobuf:"fixed64,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// As in LookupResponse, with four words in place of good_for: the request's partition and from, then next and as_of.
-	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The last terms up to as_of, oldest first. They tell this history from one that a restore has lost.
+	Terms         []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *ListResponse) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ListResponse) GetTerms() []*RescueRequest_Term {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 type DropRequest struct {
@@ -960,14 +969,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12%\n" +
 	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\x12\x1d\n" +
 	"\n" +
-	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\x99\x01\n" +
+	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\xcf\x01\n" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\fR\x06values\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x06R\x04next\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"9\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\"9\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
@@ -1061,26 +1071,27 @@ var file_freshet_v1_table_proto_goTypes = []any{
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
 	13, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
-	12, // 1: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	10, // 2: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	11, // 3: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	10, // 4: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	14, // 5: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	0,  // 6: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	2,  // 7: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	4,  // 8: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	6,  // 9: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	8,  // 10: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	1,  // 11: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	3,  // 12: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	5,  // 13: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	7,  // 14: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	9,  // 15: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	12, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	10, // 3: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	11, // 4: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	10, // 5: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	14, // 6: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	0,  // 7: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	2,  // 8: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	4,  // 9: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	6,  // 10: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	8,  // 11: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	1,  // 12: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	3,  // 13: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	5,  // 14: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	7,  // 15: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	9,  // 16: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }

@@ -20,6 +20,9 @@ import (
 // A page is read under one lock, which the partition's publishes wait for.
 const pageBytes, pageRows = 1 << 20, 8 << 10
 
+// pageTerms is how many elections a copy may be behind an export, and still be salvaged with it.
+const pageTerms = 16
+
 // ListTables is part of the TableService. No group takes a row of a table before group 0 has recorded it.
 func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest) (*freshetv1.ListTablesResponse, error) {
 	if err := o.groups.barrier(ctx, 0); err != nil {
@@ -75,6 +78,12 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 		})
 		page.Next, page.AsOf = uint64(next), uint64(frontier)
 		page.Checksum = sum.OfList(request, page)
+		held.RLock()
+		defer held.RUnlock()
+		terms := held.Partition.Rows.History.At(frontier).Terms
+		for _, term := range terms[max(0, len(terms)-pageTerms):] {
+			page.Terms = append(page.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
+		}
 	})
 	return page, asStatus(err)
 }

@@ -8,14 +8,15 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
-// checkExport refuses one whose versions may not be comparable with the copies'. An export does not record its
-// history, but one that followed an override shows that in its versions, and would outrank all that the override lost.
+// checkExport refuses one whose versions may not be comparable with the copies'. One that followed an override
+// would outrank all that the override lost. One of a restored origin lacks rows that were never deleted.
 func (f *Folders) checkExport() error {
 	if err := f.export.CheckCluster(f); err != nil {
 		return err
@@ -23,7 +24,7 @@ func (f *Folders) checkExport() error {
 	for p, copies := range f.copies {
 		for _, piece := range f.export.Pieces(p) {
 			for _, c := range copies {
-				if c.mixed || c.from.Guessed() || c.position.Highest != 0 && row.Version(piece.Last).Era() > c.position.Highest.Era() {
+				if c.mixed || c.from.Guessed() || c.position.Highest != 0 && !isOneHistory(piece.Position(), c.position) {
 					return fmt.Errorf("its partition %d may be of another history than that of %s, so their versions cannot be compared: "+
 						"salvage that folder by itself, and import it afterwards", p, c.folder)
 				}
@@ -31,6 +32,13 @@ func (f *Folders) checkExport() error {
 		}
 	}
 	return nil
+}
+
+// isOneHistory reports whether one of the two is known to lead up to the other, with no override that only the export has had.
+func isOneHistory(export, held history.Position) bool {
+	shared := min(export.Highest, held.Highest)
+	term := export.TermOf(shared)
+	return term != history.Term{} && term == held.TermOf(shared) && export.Highest.Era() <= held.Highest.Era()
 }
 
 // mergeExport leaves in a set the newer state of each row of one table.

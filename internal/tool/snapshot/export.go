@@ -223,7 +223,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		pages, piece.Next, piece.Last = append(pages, page), page.Next, page.AsOf
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
-	piece.First = pages[0].AsOf
+	piece.First, piece.Terms = pages[0].AsOf, formatTerms(pages[len(pages)-1].Terms)
 	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error {
 		err := e.writePiece(w, s.table, piece, pages)
 		// The file has checksums of its own by now, so those of the pages can be let go.

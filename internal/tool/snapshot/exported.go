@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -46,6 +49,27 @@ func (e *Exported) Pieces(partition int) (pieces []Piece) {
 		}
 	}
 	return pieces
+}
+
+func formatTerms(terms []*freshetv1.RescueRequest_Term) string {
+	var words []string
+	for _, term := range terms {
+		words = append(words, fmt.Sprintf("%x:%d", term.Id, term.After))
+	}
+	return strings.Join(words, " ")
+}
+
+// Position returns the history that a piece was read from, as far back as it is recorded.
+func (p Piece) Position() history.Position {
+	position := history.Position{Highest: row.Version(p.Last)}
+	for word := range strings.FieldsSeq(p.Terms) {
+		var term history.Term
+		if _, err := fmt.Sscanf(word, "%x:%d", &term.ID, &term.After); err != nil {
+			return history.Position{Highest: position.Highest}
+		}
+		position.Terms = append(position.Terms, term)
+	}
+	return position
 }
 
 // Read returns all the rows of a piece of a table.

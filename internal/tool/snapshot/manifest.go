@@ -52,6 +52,8 @@ type Piece struct {
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
+	// Terms has the last terms up to Last, as ID:AFTER with spaces between. Earlier releases did not record them.
+	Terms string `json:"terms,omitempty"`
 	// From is where in the partition's listing it begins. Next is where that goes on, or zero if this is its last piece.
 	From uint64 `json:"from,string"`
 	Next uint64 `json:"next,string"`
