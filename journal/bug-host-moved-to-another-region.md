@@ -1,6 +1,6 @@
 # A host that was moved to another region took its clients backward
 
-**Open.** No fix is possible for a client that first meets the host after its move. It is fixed for those that knew it before.
+**Open.** No fix that keeps the other promises is possible for a client that first meets the host after its move. It is fixed for those that knew it before.
 
 **How it showed.** A host of europe was started again under its name and address, on an empty folder, in a region that was behind.
 A `Host`, a scan and a `Reader` of europe then all got an older version of a row from it.
@@ -20,7 +20,7 @@ A folder names its region, but an empty one cannot. And no client checked where 
 Little but the name carries over. With TLS the host needs the new region's certificate, and a relay [refuses a host](../docs/configuration.md#clients-of-another-site) whose address is in another site.
 So the address stays the same only where both regions share a network, as on the test's one machine, or where it is a DNS name or the `networks` were changed.
 
-**Why no fix is possible.** Asia is cut off. A process starts there on an empty folder, and a new client asks it for a row. Compare two runs, which are the same in Asia from first to last:
+**Why any fix breaks another promise.** Asia is cut off. A process starts there on an empty folder, and a new client asks it for a row. Compare two runs, which are the same in Asia from first to last:
 
 1. The process is a new host, or one of Asia's that has lost its folder. Nothing of its name has served elsewhere.
 2. After the cut began, a host of that name was started in Europe, served a newer version, and was stopped.
@@ -36,3 +36,5 @@ So it answers in the second, and Asia has only the older version. Nor can Europe
 | A host is its region and its name | That is what the guarantee says, and each answer names its region. A new client has no earlier region to hold it to. |
 
 **Found by** the review that made the list of known bugs, as a lead without a test.
+
+A tester pointed out that an outage is the lesser harm, which speaks for the third row. It has not been tried.

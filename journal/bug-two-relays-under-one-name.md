@@ -1,6 +1,6 @@
 # Two relays under one name can take a host backward
 
-**Open.** No fix is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
+**Open.** No fix that keeps the other promises is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
 
 **How it showed.** A relay whose machine seems gone is started elsewhere under its old name. The old process was only cut off. A host serves rows from the new process,
 restarts, and reaches only the old one and its old sibling. They vouch for older rows, until the bound has passed.
@@ -32,3 +32,5 @@ restarts, and reaches only the old one and its old sibling. They vouch for older
 2. To the old process and the empty host, it is the same as a cut with nothing behind it. There the host must answer: it is [promised](../docs/guarantees.md#2-never-backward) to need only its relays.
 
 Nothing passes between the two sides, so one of them would have to wait out the bound in the ordinary case too. Every loss of both relays' disks, or every restart of a host in a cut, would then be an outage.
+
+A tester pointed out that an outage is the lesser harm. The catalog could record an id for each relay's folder, and treat a new one as a move. That has not been tried.
