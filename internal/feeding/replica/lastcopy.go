@@ -49,7 +49,7 @@ const (
 // what it has, but as a rule it has started from a disk that is not yet verified, and may be a backup.
 func (in *Inbound) hearAnswer(now time.Duration, sender history.Position, message *wire.Message) {
 	c := in.copy
-	if c.Options.Self.Role != Host || in.Receiver.State() != feed.Opening {
+	if !c.Node.hooks.RowsOnlyInMemory || in.Receiver.State() != feed.Opening {
 		return
 	}
 	ceiling, start := c.Partition.Rows.Ceiling(), message.GetStart()
@@ -90,7 +90,7 @@ func (c *Copy) KeepIfWanted(save func() bool) {
 
 // Keeping takes each copy's lock.
 func (n *Node) Keeping() (all Keeping) {
-	if n.options.Self.Role != Host {
+	if !n.hooks.RowsOnlyInMemory {
 		return NothingToKeep
 	}
 	for c := range n.Copies {

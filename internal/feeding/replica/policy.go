@@ -57,6 +57,8 @@ type Hooks struct {
 	CheckedRows int
 	// NoteDeliveries has the feeds to other sites list what they send; see feed.Options.Noted.
 	NoteDeliveries bool
+	// RowsOnlyInMemory says that the node saves no rows as it runs, and so must watch for signs that it has their last copy; see lastcopy.go.
+	RowsOnlyInMemory bool
 }
 
 // Direction is where a peer stands on the way from the origin to the hosts. The catalog travels down, and status reports up.
