@@ -243,6 +243,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
+- [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
@@ -258,6 +259,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
+- [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
@@ -289,6 +291,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
+- [A host saved only the partitions whose relays had come back](bug-silent-partitions-unsaved.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
@@ -296,11 +299,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
-- [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
-- [An upgrade stopped a region whose files gave its relays different addresses](bug-upgrade-with-unlike-addresses.md)
-- [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)
+- [An upgrade stopped a region whose files gave its relays different addresses](bug-upgrade-with-unlike-addresses.md)
 - [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
 - [`load_dense` checked only the number of weights that no digest described](bug-weights-without-a-layout.md)

@@ -26,6 +26,8 @@ type lastCopy struct {
 	lackedAt time.Duration
 	// unconfirmed says that there is one, and that no mark is on its way to end it.
 	unconfirmed bool
+	// besideALoss says that this copy's marks have stopped, and that another of the node's has a sign of a loss. This one's relays may all be down.
+	besideALoss bool
 	// newestMark is the time of the newest mark, and markCame when a tick first saw that.
 	newestMark, markCame time.Duration
 	// kept says that the driver has saved the copy since it had reason to.
@@ -67,11 +69,18 @@ func (c *Copy) tickLastCopy(now time.Duration) {
 	if answered && timeline.Newest() >= min(l.lacked, c.Partition.Rows.Ceiling()) {
 		l.lacked = 0
 	}
-	l.unconfirmed = l.lacked != 0 && (answered || now-l.markCame >= marksStoppedAfter)
+	stopped := now-l.markCame >= marksStoppedAfter
+	l.unconfirmed = l.lacked != 0 && (answered || stopped)
+	if c.lostRows.found || l.unconfirmed {
+		c.Node.suspectsLossUntil.Store(int64(now + marksStoppedAfter))
+	}
+	l.besideALoss = c.Node.hooks.RowsOnlyInMemory && stopped && int64(now) < c.Node.suspectsLossUntil.Load()
 	l.kept = l.kept && c.holdsLostRows()
 }
 
-func (c *Copy) holdsLostRows() bool { return c.lostRows.found || c.lastCopy.unconfirmed }
+func (c *Copy) holdsLostRows() bool {
+	return c.lostRows.found || c.lastCopy.unconfirmed || c.lastCopy.besideALoss
+}
 
 // KeepIfWanted calls save, with no lock held, if the copy may be the last to hold some publishes. A host's
 // driver calls it from time to time. save reports whether the copy's checkpoint is up to date.

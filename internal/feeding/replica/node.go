@@ -56,6 +56,8 @@ type Node struct {
 	sealing   sealing
 	// setsAside says that the driver has called KeepLostRows.
 	setsAside atomic.Bool
+	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.
+	suspectsLossUntil atomic.Int64
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
