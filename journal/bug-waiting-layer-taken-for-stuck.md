@@ -11,6 +11,9 @@
 At first any waiting layer excused the session, and each of its pieces counted as progress. So beside a busy layer the sender did not notice that the rows had stopped,
 and the frontier aged without end. Now, while rows are waiting, only the turns for rows count.
 
-**Tests.** `TestAWaitingLayerEndsNoSession`, `TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer`.
+A tester of that change found that it ended healthy sessions: 5 in 140 s, on a full link with `feeds.memory` at 64 KiB. A feed with no room takes spilled rows back only once they are the oldest,
+so behind an older layer the turns for rows rightly find nothing. Spilled rows now count as waiting only once no layer is as old as they are.
+
+**Tests.** `TestAWaitingLayerEndsNoSession`, `TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer`, `TestSpilledRowsThatWaitForALayerEndNoSession`.
 
 **Cost.** The watchdog cannot tell a layer that never gets a turn from one that is waiting for it. No fault is known to cause that.

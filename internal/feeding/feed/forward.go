@@ -62,8 +62,12 @@ func (s *Sender) Forwarding() bool { return s.forwarding == forwarding }
 // CatchingUp reports whether the session has raw rows to send, and will forward blocks once it has sent them all.
 func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.lacksRows() }
 
-// LacksRows reports whether the receiver has yet to be sent anything but dense layers and logged blocks.
-func (s *Sender) LacksRows() bool { return s.feed.lacksRows() }
+// OwesRows reports whether a turn for rows should find something to send. Spilled rows
+// do not count while a layer is as old as they are: with no room, unspill has them wait for it.
+func (s *Sender) OwesRows() bool {
+	f := s.feed
+	return f.backlog.rows > f.layers.len() || f.spill.rows > 0 && f.backlog.floors.Below(f.spill.lowest()+1) == 0
+}
 
 // lacksRows reports whether the backlog has anything but dense layers.
 func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > f.layers.len() }

@@ -44,8 +44,12 @@ func chainOptions(name, site string, role replica.Role) replica.Options {
 
 // newChain has an origin node and a relay, which are connected.
 func newChain(t *testing.T, relays ...string) *chain {
+	return newChainFrom(t, chainOptions("origin", "training", replica.Origin), relays...)
+}
+
+func newChainFrom(t *testing.T, origin replica.Options, relays ...string) *chain {
 	c := &chain{T: t}
-	c.origin = exporter.New(exporter.Options{Options: chainOptions("origin", "training", replica.Origin), Regions: []string{"east"}})
+	c.origin = exporter.New(exporter.Options{Options: origin, Regions: []string{"east"}})
 	c.relay = importer.New(importer.Options{
 		Options: chainOptions("relay", "east", replica.Relay),
 		Relays:  func(partition.ID) []string { return relays },

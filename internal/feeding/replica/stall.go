@@ -70,15 +70,15 @@ func (out *Outbound) endIfStuck(now time.Duration, sent []*wire.Message) bool {
 	if len(sent) == 0 {
 		return false // if that lasts, the receiver notices
 	}
-	lacksRows := out.Sender.LacksRows()
-	if lacksRows && sent[0].GetPiece() != nil {
+	owesRows := out.Sender.OwesRows()
+	if owesRows && sent[0].GetPiece() != nil {
 		return false // that a layer moves says nothing of the rows
 	}
 	c, progress := out.copy, sent[0].GetProgress()
 	stands := progress != nil && progress.Advance == 0 && row.Version(progress.From) < c.Partition.Rows.Frontier
 	// Top-k holds rows back on purpose, and blocks that are being forwarded do not come this way.
-	// A layer that is ready to go is only waiting for those of other partitions, but no row waits for it.
-	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() || out.Sender.HasLayer() && !lacksRows {
+	// A layer that is ready to go is only waiting for those of other partitions. That excuses no row that could go.
+	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() || out.Sender.HasLayer() && !owesRows {
 		out.movedAt = now
 	}
 	if now-out.movedAt <= c.patience() {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -18,6 +19,28 @@ func TestASessionThatMakesNoProgressIsOpenedAgain(t *testing.T) {
 func TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer(t *testing.T) {
 	tower := row.NewTable("tower", row.FP32, 0)
 	expectStalledSessionsToEnd(t, exporter.Write{Table: tower, Key: tower.Key(0), Value: make([]byte, 4000)})
+}
+
+// The feed has no room, so it takes spilled rows back only once the older layer has crossed.
+func TestSpilledRowsThatWaitForALayerEndNoSession(t *testing.T) {
+	origin := chainOptions("origin", "training", replica.Origin)
+	origin.FeedMemory = 1
+	c := newChainFrom(t, origin, "relay")
+	for c.now < chainTarget/10 {
+		c.step()
+	}
+	session := c.origin.Copy(0).Outbound[0]
+	tower, weights := row.NewTable("tower", row.FP32, 0), make([]byte, 1_200_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(weights)
+	c.extra = []exporter.Write{{Table: tower, Key: tower.Key(0), Value: weights}}
+	c.step()
+	c.extra = nil
+	written := row.Version(c.now / chainStep)
+	for c.relay.Copy(0).Partition.Rows.Frontier <= written {
+		if c.step(); session.Sender == nil || c.now > 10*chainTarget {
+			t.Fatalf("after %v the layer has not arrived, and that the session has ended is %t", c.now, session.Sender == nil)
+		}
+	}
 }
 
 func expectStalledSessionsToEnd(t *testing.T, extra ...exporter.Write) {
