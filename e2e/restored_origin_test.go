@@ -25,6 +25,10 @@ func (c cluster) backUpOrigin() map[*local.Process]string {
 
 // The origin is started on old volumes by mistake, and says so. The operator follows the first remedy of docs/recovery.md.
 func TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses(t *testing.T) {
+	bothWaysBack(t, publishOnOldVolumes)
+}
+
+func publishOnOldVolumes(t *testing.T, goBack wayBack) {
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(2000)
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
@@ -33,7 +37,7 @@ func TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses(t *tes
 	c.awaitEqual(trainer)
 
 	newer := c.moveAway(c.Origins...)
-	c.restartOn(backups, c.Origins...)
+	goBack(c, backups, c.Origins...)
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
@@ -47,7 +51,7 @@ func TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses(t *tes
 		return
 	}
 
-	c.restartOn(newer, c.Origins...)
+	goBack(c, newer, c.Origins...)
 	c.awaitWhole()
 	c.awaitStatus("All is well")
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {

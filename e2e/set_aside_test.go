@@ -149,8 +149,22 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	witness.awaitOrigins(host)
 }
 
+// A wayBack puts nodes back on older folders.
+type wayBack func(c cluster, folders map[*local.Process]string, nodes ...*local.Process)
+
+// bothWaysBack runs a test with each. An origin that sees its folders to be copies waits for every relay, which hides what else it waits for.
+func bothWaysBack(t *testing.T, test func(*testing.T, wayBack)) {
+	t.Parallel()
+	t.Run("copied", func(t *testing.T) { test(t, cluster.restartOn) })
+	t.Run("rolled back", func(t *testing.T) { test(t, cluster.rollBackDisks) })
+}
+
 // The trainer runs across the restore, and the relays take longer to come back than the election does.
 func TestARestoredOriginWaitsForRelaysThatAreSlowToConnect(t *testing.T) {
+	bothWaysBack(t, restoreBeforeRelaysConnect)
+}
+
+func restoreBeforeRelaysConnect(t *testing.T, goBack wayBack) {
 	plan := smallest()
 	plan.Cuttable = true
 	c := start(t, plan)
@@ -159,14 +173,14 @@ func TestARestoredOriginWaitsForRelaysThatAreSlowToConnect(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
 	c.SetCut("europe", c.Origins, true)
-	c.restartOn(backups, c.Origins...)
+	goBack(c, backups, c.Origins...)
 	defer time.AfterFunc(4*time.Second, func() { c.SetCut("europe", c.Origins, false) }).Stop()
 	c.expectNoAcknowledgement(trainer.publisher)
 	c.awaitStatus(`holds publishes that the origin has lost`)
 }
 
 // restoreOutOfReach restores the origin, and keeps every region away from it for some tries at a publish. Two take longer than it waits by the clock.
-func restoreOutOfReach(t *testing.T, tries int, regions ...string) {
+func restoreOutOfReach(t *testing.T, goBack wayBack, tries int, regions ...string) {
 	plan := smallest()
 	plan.Regions, plan.Copies, plan.Cuttable = regions, 0, true
 	c := start(t, plan)
@@ -177,7 +191,7 @@ func restoreOutOfReach(t *testing.T, tries int, regions ...string) {
 	for _, region := range regions {
 		c.SetCut(region, c.Origins, true)
 	}
-	c.restartOn(backups, c.Origins...)
+	goBack(c, backups, c.Origins...)
 	for range tries {
 		c.expectNoAcknowledgement(trainer.publisher)
 	}
@@ -187,11 +201,11 @@ func restoreOutOfReach(t *testing.T, tries int, regions ...string) {
 }
 
 func TestARestoredOriginWaitsForTheWordOfARegion(t *testing.T) {
-	restoreOutOfReach(t, 3, "asia", "europe")
+	bothWaysBack(t, func(t *testing.T, goBack wayBack) { restoreOutOfReach(t, goBack, 3, "asia", "europe") })
 }
 
 func TestARestoredOriginWaitsForTheWordOfItsOnlyRegion(t *testing.T) {
-	restoreOutOfReach(t, 20, "europe")
+	restoreOutOfReach(t, cluster.restartOn, 20, "europe")
 }
 
 func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
