@@ -158,8 +158,29 @@ func (v *verdict) explain(a Answer, s Seen) {
 				sent, first = min(w.Sent, f.sent), false
 			}
 		}
+		sent = max(sent, v.sinceReplaced(s, w))
 	}
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
+}
+
+// sinceReplaced returns how early a value that an override has raised can have been sent, if other bytes were safe before that override.
+// It is then w, or came after those, or is a write that had no answer and may have landed at any time.
+func (v *verdict) sinceReplaced(s Seen, w *write) (earliest moment) {
+	for _, f := range v.facts[s.Row] {
+		if f.Version/era >= s.Version/era {
+			break
+		} else if f.Hash == s.Hash {
+			earliest = min(earliest, f.sent)
+		} else if !f.unsure {
+			earliest = w.Sent
+		}
+	}
+	for _, other := range v.writes[s.Row] {
+		if other.hash == s.Hash && !other.acked {
+			earliest = min(earliest, other.Sent)
+		}
+	}
+	return earliest
 }
 
 // rewritten says whether a value may have been written again after a fact, as happens in rounded tables.

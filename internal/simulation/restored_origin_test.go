@@ -132,6 +132,19 @@ func (w *world) witnesses() (all []lineage.Witness) {
 	return all
 }
 
+// lossIsSure reports whether the log, since its last override, has a good seal or two witnesses. Hearsay counts unless the origin seals.
+func (w *world) lossIsSure() bool {
+	proved, relays := false, map[string]bool{}
+	for _, e := range w.log {
+		if e.override {
+			proved, relays = false, map[string]bool{}
+		} else if e.witness != nil && !(w.seals && e.witness.Hearsay) {
+			proved, relays[e.witness.Relay] = proved || e.witness.Proved, true
+		}
+	}
+	return proved || len(relays) >= exporter.WitnessesToHalt
+}
+
 // mustKeepDisk spares the relays of a region of which the origin does not yet know that it is ahead. Nobody else might know.
 func (w *world) mustKeepDisk(n *node) bool {
 	inRegion := func(witness lineage.Witness) bool { return witness.Region == n.Site }
@@ -146,7 +159,7 @@ func (w *world) publishOntoBackup() {
 	if w.leader == nil || w.leader.applied < len(w.log) || w.halted() {
 		return
 	}
-	if !w.seals && len(w.witnesses()) >= exporter.WitnessesToHalt {
+	if w.lossIsSure() {
 		w.fatalf("%s would acknowledge a publish, though %v are ahead of it", w.leader.Name, w.witnesses())
 	}
 	w.publish(nil)
