@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -44,22 +45,24 @@ func (p prober) ask() (answered, refused []string) {
 			refused = append(refused, way)
 		}
 	}
-	succeeded := func(err error) bool {
-		if _, notReady := errors.AsType[*client.NotReadyError](err); !notReady {
+	noteCall := func(way string, err error) {
+		if refusal, notReady := errors.AsType[*client.NotReadyError](err); !notReady {
 			p.must(err)
+		} else if strings.Contains(refusal.Reason, "its answer took so long") {
+			note(way+", which only the client refused", true) // a bare gRPC client would have taken it
 		}
-		return err == nil
+		note(way, err == nil)
 	}
 	for _, table := range []string{"users", "tower"} {
 		for number := range 20 { // each partition has its own proof
 			_, err := p.host.Lookup(p.ctx, table, []uint64{idOf(number)})
-			note("a lookup in "+table, succeeded(err))
+			noteCall("a lookup in "+table, err)
 		}
 		for _, err := range p.host.Scan(p.ctx, table) {
-			note("a scan of "+table, succeeded(err))
+			noteCall("a scan of "+table, err)
 		}
 	}
-	note("Describe", succeeded(p.host.Ready(p.ctx)))
+	noteCall("Describe", p.host.Ready(p.ctx))
 	code, _ := p.get("", p.process.Address, "/readyz")
 	note("/readyz", code == http.StatusOK)
 	checked, err := p.health.Check(p.ctx, &grpc_health_v1.HealthCheckRequest{})

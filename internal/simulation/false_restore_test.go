@@ -211,3 +211,38 @@ func TestAHostWhoseFrontierIsHeldBackIsNotRestoredByItsRelays(t *testing.T) {
 		})
 	}
 }
+
+// Only one relay and the host have had some rows. Both crash, and that relay comes back without them, out of the origin's reach.
+func TestAHostIsNotRestoredByARelayThatHasItselfJustStarted(t *testing.T) {
+	for name, crashed := range map[string]bool{"control": false, "the relay crashed too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newLevelWorldOf(t, 1, (*world).recordRelays)
+			ahead, behind, host := w.relay("east", 0), w.relay("east", 1), w.named("east-host-0")
+			for _, p := range partition.All(partitions) {
+				w.save(ahead, p)
+			}
+			older := ahead.disk.Clone()
+			for _, other := range append(w.withRole(replica.Origin), ahead) {
+				w.severAtOnce(other, behind, 2*bound)
+			}
+			w.publish(w.rows)
+			for host.replica.Copy(0).Partition.Rows.Frontier < w.version {
+				w.run(step)
+			}
+			w.serveAll(host)
+
+			for _, member := range w.withRole(replica.Origin) {
+				w.severAtOnce(member, ahead, bound)
+			}
+			if crashed {
+				w.stop(ahead)
+				ahead.disk = older
+				w.start(ahead)
+			}
+			w.wipe(host.Name)
+			w.run(bound/2, func() { w.serveAll(host) })
+			w.convergeRunning()
+		})
+	}
+}

@@ -202,3 +202,18 @@ func TestABlockWithBasesMustPassBothHalvesOfItsChecksum(t *testing.T) {
 		t.Errorf("from an older release: %v", err)
 	}
 }
+
+// Two senders may deliver one row's versions in either order, and the frontier covers neither.
+func TestARowThatArrivesLateReplacesNoNewerOne(t *testing.T) {
+	value := make([]byte, deltaTable.Width())
+	for name, values := range map[string][2][]byte{"a write": {value, value}, "a delete": {value, nil}, "a write after a delete": {nil, value}} {
+		p := newDeltaPair(t).to
+		table, key := p.Rows.Table(deltaTable), deltaTable.Key(7)
+		p.Merge(table, row.Row{Key: key, Version: 5, Value: values[0]}, Arrival{})
+		p.Merge(table, row.Row{Key: key, Version: 3, Value: values[1]}, Arrival{})
+		slot, _ := table.Find(key)
+		if got := p.Rows.Read(table, slot); got.Version != 5 || got.Deleted() != (values[0] == nil) {
+			t.Errorf("%s at version 3 came late, and left %v", name, got)
+		}
+	}
+}
