@@ -134,6 +134,26 @@ func TestNothingIsAnsweredOnceTheBoundHasPassed(t *testing.T) {
 	}
 }
 
+// A relay that serves has its lookups' verdict. One that does not must give its own, for a rolling restart to go by.
+func TestADedicatedRelayIsNotReadyOnceTheBoundHasPassed(t *testing.T) {
+	const bound = 8 * time.Second
+	plan := smallest()
+	plan.Dedicated = true
+	plan.Settings += fmt.Sprintf("\nstaleness: {target: 4s, bound: %v}", bound)
+	c := start(t, plan)
+	for _, relay := range c.Relays["europe"] {
+		c.awaitReadyz(relay)
+	}
+	c.Origins[0].Kill()
+	c.Origins[1].Kill()
+	time.Sleep(bound)
+	for _, relay := range c.Relays["europe"] {
+		if code, body := c.get("", relay.Address, "/readyz"); code != http.StatusServiceUnavailable {
+			t.Errorf("a bound after the origin lost its quorum, %s says %d: %s", relay.Name, code, body)
+		}
+	}
+}
+
 // The relay that is left has older rows than the host has served, and they are well within the bound.
 // So freshness alone would let the host answer from them.
 func TestARestartedHostRefusesWhileItCouldGoBackward(t *testing.T) {

@@ -48,38 +48,48 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestPrintARegionThatIsCatchingUp` | Its budgets are "unconfirmed". | It asserted [bug 69](bug-69-unconfirmed-budget.md). |
 | `TestASalvagedRowIsJudgedFromTheFork` | One doubtful case is now decided, and a harder one has its name. | The ledger remembers which rows a publish left alone. |
 | The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
-| `TestADeleteThatOnlyARegionHasOutlivesARestore`, and the audit's imports of a salvage | They run `freshet redelete` after the import. The test also requires that the import alone deleted nothing, and `restore-import` now checks deletes too. The checker `revived` is unchanged. **Not yet checked.** | That is [the documented procedure](bug-lost-delete-is-not-made-again.md) now. |
-| The merge in package `group`'s simulation of rescues | Like an origin node, it now heeds where a folder's rows came from, and removes the guess from a log that the group has. Its checks of rows are unchanged. **Not yet checked.** | [A log without its checkpoint](bug-log-of-a-damaged-member.md) is now set aside. |
 | The other mutants | They patch the new text. | Each plants the same bug. |
 
-## Not yet checked: the audit's false alarms
+## The second check
 
-The tester who ran the audit at 294155b replaced these. Nobody else has checked them.
+This covers every test, helper, simulation, mutant and part of the audit that has lost or changed a line since f6ed974. The lab is unchanged.
+Again the checker wrote none of the changes. The product passes all that was made strict again.
 
-| test | what was wrong | what it is now | what shows that it still catches a breach |
-|---|---|---|---|
-| The checker `partial` | It took a host for steady if it answered every sweep. Those are 0.7 s apart, and near the bound a host refuses a partition for less than that. | The audit overhears the refusals that the Go `Reader` is given. A missing partition is excused only if every steady host refused that partition in that lookup, and for at most 1.5 s in a row. For Python only the partition that a refusal's text names is excused. An answer that expired excuses nothing. | Three new entries in `planted`, and six cases of `TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment`. It still failed `tombstones` 412012, on the `Reader`'s own faults. |
-| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed older than the row, as in the records of `restore-aside` and `override-ahead` with seed 695245. | If that write was never acknowledged, or may have been lost, the row is dated from the last write of those bytes that was safe, or from the first if none was. Nothing changes for a write that was sent after the override. A first replacement always went by the first, which excused too much. | Six cases of `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder`, of which the first replacement missed three. |
-| The scenario `restore-catalog` | It asked every host for row 7 of the new table. Where the plain hosts have two shards, half of them do not hold it. | It publishes a row in each partition, and every host must serve all those of its shard. | It asks each host for six or twelve rows, where it asked for one, within the same time. |
+### Weaker, and made strict again
 
-## In the Python client, not yet checked
-
-| test | what changed | why |
+| test | what changed | verdict |
 |---|---|---|
-| `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It then deletes the list of layouts, as its `load` does, and goes on as before. | It rolls a table back to another layout with as many weights, which [a host could mix up](bug-weights-without-a-layout.md). |
-| The fixture `leave` of `test_rows_on_their_way.py` | It also counts as refused a request that has expired on the clock that it names. Where the origin is not cut off it takes the expiry out, so that the cancellation is still tested. | [The refusal is new](bug-sent-row-lands-late.md). |
+| `TestARestoredOriginWaitsForTheWordOfARegion`, `TestARestoredOriginWaitsForRelaysThatAreSlowToConnect`, `TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses` | Nothing, but the origin now [sees that their folders are copies](bug-only-witness-out-of-reach.md), and waits for every relay. | That hid the waits which guard a rolled-back disk: with both taken out, the first two passed. All three now run both ways, and those two then fail. |
+| The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed too old (`override-ahead`, seed 695245). If that write may be lost, it now goes by the last one that was safe, or else the first. | The old one was wrong. But the new one went back even to a write that other bytes had replaced for good, and so excused the delete of a newer row. It no longer does. `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder` has that case, and the record of that seed still passes. |
+| `publishOntoBackup`, in the simulation | Where the origin seals, it did not check that witnesses halt it. | Hearsay rightly halts nothing, but the whole check had gone. One good seal in the log, or two witnesses that are not hearsay, must now halt it. |
 
-## Not yet checked
+### As strict
 
-| test | what changed | why |
+| test | what changed | verdict |
 |---|---|---|
-| `TestAChangeCanBeCalledOffAndServingNeedsNone` | It was named for an address, and required that a new one take no change of relays. It now asks that of `serve`, and `TestANewAddressWaitsLikeANewRelay` asks the opposite of an address. | It asserted [a bug](bug-two-relays-under-one-name.md). |
-| The mutants `level-with-one-relay` and `new-relays-import-unconfirmed` | They patch the new text. | Each plants the same bug. |
-| `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. Its assertions are the same. **Not yet checked.** | Otherwise the origin no longer waits, which was [the bug](bug-each-region-lacks-a-relay.md). |
-| Tests that publish onto a backup behind a cut: `TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord`, `TestALossIsSeenWhateverTheClockSaid`, `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows`, `TestRowsThatCannotBeMergedStayAsideForSalvage`, `TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas`; and the restart inside `backUpOrigin` | They restore with `rollBackDisks`, which hides that the folders are copies. Nothing else changed. **Not yet checked.** | An origin on copies [no longer takes those publishes](bug-only-witness-out-of-reach.md), so the tests would not reach what they check. |
+| The checker `partial` | A missing partition is excused if every steady host refused it in that very lookup, for at most 1.5 s in a row. | The old one was wrong: sweeps are 0.7 s apart, and a host may refuse for less. The Go `Reader`'s refusals are overheard on the wire, and a host that was not asked excuses nothing. For Python it goes by the error's text. |
+| The scenario `restore-catalog` | It asks each host for a row in each of its partitions. | It had asked hosts for a row outside their shard. It is stricter. |
+| The audit's imports of a salvage, and `TestADeleteThatOnlyARegionHasOutlivesARestore` | They run `freshet redelete` after the import. | That is [the documented procedure](bug-lost-delete-is-not-made-again.md). `revived` is unchanged, and `restore-import` now checks deletes too. |
+| The audit's plants for `fencing` | A run with no fenced batch is given one. | The same breach is planted. |
+| Six tests that publish onto a backup behind a cut, `TestOneRelayKeepsARestoredOriginFromAcknowledging`, and `backUpOrigin` | They restore with `rollBackDisks`, which hides that the folders are copies. | On copies they could not reach what they check. It removes one file, which leaves the origin knowing what it knew before. No assertion changed. |
+| The merge in package `group`'s simulation | It heeds where a folder's rows came from, and removes a guess that the group covers. | It follows `origin/merge.go`, and `checkRows` is unchanged. Only one new test takes doubtful rows. It fails if `Covers` always says yes. |
+| Reports of relays, in the simulation | They carry `ConfirmedRevision`. | So do a real relay's. |
+| `TestAChangeCanBeCalledOffAndServingNeedsNone` | It required that a new address take no change of relays. | That asserted [a bug](bug-two-relays-under-one-name.md). `TestANewAddressWaitsLikeANewRelay` asks the opposite. |
+| `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. | Otherwise the origin [rightly goes on](bug-each-region-lacks-a-relay.md). Its assertions are the same. |
+| `contents`, in `e2e` | It also leaves out [a host's file of sites](bug-caller-admitted-at-a-start.md). | That has no rows, and is always written. |
+| `systemCalls`, in `internal/layering` | It lists the two files that tell a folder from its copy. | No simulation calls them. |
+| `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It deletes the list of layouts, and goes on as before. | The refusal is [a recorded cost](bug-weights-without-a-layout.md). |
+| The fixture `leave` of `test_rows_on_their_way.py` | A request that has expired counts as refused. | Only the node whose clock it names is believed. Where the cancellation is tested, the expiry is taken out. |
+| Five mutants | They patch the new text. | Each plants the same bug. |
 
-## A host's file of sites (not yet checked)
+### Mutants that survived
 
-`contents` in `e2e/identity_test.go` compares folders without the list of relays, which a host always writes. It now also leaves out [the file of sites](bug-caller-admitted-at-a-start.md), for the same reason.
+None was changed, but for the name of its test.
 
-The list `systemCalls` in `internal/layering` has gained the two files that [tell a real folder from its copy](bug-only-witness-out-of-reach.md). No simulation calls them.
+| mutant | why it survived | what catches it |
+|---|---|---|
+| `any-history-may-feed` | The origin also refuses that region for its claims. Between a relay and a host the rule still matters. | `TestAHostSavesLostRowsAtItsFirstSightOfTheBackup`, and `TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks` too |
+| `level-with-unrestored-relay` | The seeds of `TestFaults` do not reach it. | `TestAHostIsNotRestoredByARelayThatHasItselfJustStarted`, which is new |
+| `older-row-overwrites` | The same. | `TestARowThatArrivesLateReplacesNoNewerOne`, which is new |
+| `lookup-clock-lags` | The Go client refuses an answer that has expired, and the test took that for the host's refusal. | The same test, which now tells them apart |
+| `relay-always-ready` | The test's relays serve, and so give their lookups' verdict. | `TestADedicatedRelayIsNotReadyOnceTheBoundHasPassed`, which is new |
