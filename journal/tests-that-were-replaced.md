@@ -84,11 +84,11 @@ Again the checker wrote none of the changes. The product passes all that was mad
 
 ### Mutants that survived
 
-None was changed, but for the name of its test.
+These plant what they did, and four name another test. `disk-syncs-only-replacements` no longer compiled, and follows a constant's new name.
 
 | mutant | why it survived | what catches it |
 |---|---|---|
-| `any-history-may-feed` | The origin also refuses that region for its claims. Between a relay and a host the rule still matters. | `TestAHostSavesLostRowsAtItsFirstSightOfTheBackup`, and `TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks` too |
+| `any-history-may-feed` | The origin also refuses that region for its claims. Between a relay and a host the rule still matters. | `TestAHostTakesNothingFromARelayOfAnotherLog`, which is new |
 | `level-with-unrestored-relay` | The seeds of `TestFaults` do not reach it. | `TestAHostIsNotRestoredByARelayThatHasItselfJustStarted`, which is new |
 | `older-row-overwrites` | The same. | `TestARowThatArrivesLateReplacesNoNewerOne`, which is new |
 | `lookup-clock-lags` | The Go client refuses an answer that has expired, and the test took that for the host's refusal. | The same test, which now tells them apart |

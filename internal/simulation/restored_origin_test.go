@@ -422,6 +422,25 @@ func TestAHostSavesLostRowsAtItsFirstSightOfTheBackup(t *testing.T) {
 	}
 }
 
+// The relays are empty, so the origin feeds them. Its versions pass the host's, and only their terms show that the logs differ.
+func TestAHostTakesNothingFromARelayOfAnotherLog(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithRestores(t, oneRegionSeed(t))
+	w.restore(w.loseSomePublishes())
+	host, relay := w.named("east-host-0"), w.named("east-relay-0")
+	w.wipe("east-relay-0")
+	w.wipe("east-relay-1")
+	w.offRecord = w.withRole(replica.Relay)
+	lost := host.replica.Copy(0).Position().Highest
+	w.run(bound, w.publishOntoBackup)
+	if relay.replica.Copy(0).Position().Highest <= lost {
+		w.fatalf("the relay has not passed the host")
+	}
+	if got := host.replica.Copy(0).Position().Highest; got != lost {
+		w.fatalf("the host has followed another log from version %d to %d", lost, got)
+	}
+}
+
 func oneRegionSeed(t *testing.T) uint64 {
 	for seed := uint64(1); ; seed++ {
 		if trial := newWorld(t, seed); len(trial.regions) == 1 && len(trial.rows) < 300 {
