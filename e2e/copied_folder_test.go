@@ -56,6 +56,42 @@ func TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride(t *testing.T) {
 	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
 }
 
+// The third member was down since before the backup, and its folder is no copy.
+func TestAStaleMemberDoesNotCheckTwoCopiesForTheGroup(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.Cuttable = 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	c.Origins[2].Kill()
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.SetCut("europe", c.Origins, true)
+	c.restartOn(backups, c.Origins[:2]...)
+	c.startAll(c.Origins[2])
+	c.awaitStatus(`started on copies of its folders`)
+	c.expectNoAcknowledgement(trainer.publisher)
+}
+
+// Each node lacks a seat in some group.
+func TestALossOfPowerDoesNotMakeCopiesOfALargerOriginsFolders(t *testing.T) {
+	plan := smallest()
+	plan.Origins, plan.Copies = 4, 0
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.train(trainer)
+	c.Relays["europe"][0].Kill()
+	for _, node := range c.Origins {
+		node.Kill()
+		folder, err := disk.OS(node.Data)
+		c.must(err)
+		if disk.IsCopy(folder) {
+			t.Errorf("%s counts as a copy", node.Data)
+		}
+	}
+	c.startAll(c.Origins...)
+	c.train(trainer)
+}
+
 // No design can pass this, unless a loss of power stops publishes for as long as a region is cut off.
 func TestAnOriginOnDisksThatWereRolledBackWaitsForItsOnlyRegion(t *testing.T) {
 	if knownbug.StillFails(t, "a row was acknowledged") {

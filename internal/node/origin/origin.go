@@ -132,7 +132,6 @@ func Run(ctx context.Context, options Options) (err error) {
 			return fmt.Errorf("data folder %s: %w", folder, err)
 		}
 	}
-	o.checking.copied = disk.IsCopy(folder)
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
 	if err := o.asides.removeUnfinished(); err != nil {
 		return err
@@ -147,6 +146,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	o.setCopied(disk.IsCopy(folder))
 	if id != clusterid.None {
 		o.hearingUntil.Store(int64(clock.Now() + hearRelaysWithin))
 	}
@@ -181,6 +181,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	watcher.Recorded = o.replica.Catalog
 	o.terms.Store(new(map[uint32]uint64))
 	o.checking.checked, o.checking.overridden = make([]atomic.Bool, o.shape.Groups), make([]atomic.Bool, o.shape.Groups)
+	o.checking.onCopies, o.checking.seatless = make([]atomic.Bool, o.shape.Groups), make([]atomic.Bool, o.shape.Groups)
 	return o
 }
 
@@ -245,7 +246,9 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.hearRelays(life); return nil })
-	tasks.Go(func() error { o.checkAndMark(life, o.asides.folder); return nil })
+	settled := make(chan struct{})
+	tasks.Go(func() error { o.checkAgainstRegions(life, settled); return nil })
+	tasks.Go(func() error { o.markOriginal(life, o.asides.folder, settled); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.mergeAsides(life); return nil })

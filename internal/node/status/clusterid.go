@@ -128,7 +128,7 @@ func (m *merger) warnOfRelaysAhead() {
 			finding = "must be stopped only with SIGTERM, for it may not yet have saved publishes that the origin has lost"
 		}
 		m.warn(originBehind, relay, "%s, in groups %s, and is not fed. "+
-			"Once two relays say so, nothing is published. If the origin is on old folders, restart it on the newest. If those are gone, "+
+			"Once a relay has proved that, nothing is published. Until then, stop the trainers. If the origin is on old folders, restart it on the newest. If those are gone, "+
 			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", finding, strings.Join(numbers, ", "))
 	}
 }
@@ -144,7 +144,7 @@ func (m *merger) warnOfUncheckedGroups() {
 			}
 		}
 		if slices.ContainsFunc(origin.Groups, (*report.Group).GetAwaitsRegion) {
-			m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has restarted whole, and only a region can show "+
+			m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has restarted, and only a region can show "+
 				"that it is not on a backup, but each has a relay that has not connected since. Start or replace the missing relays of any one region")
 			return
 		}

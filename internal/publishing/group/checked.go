@@ -1,10 +1,16 @@
 package group
 
+import (
+	"slices"
+	"time"
+)
+
 // Members that were all restored from a backup agree with each other, so only something outside the group can show what
 // they have lost. A group's log is *checked* once that has been asked since the group last stood still. It stays so through
-// any restart that leaves one member running.
+// any restart that leaves two members running. One is not enough: it may have been cut off while the other two went on.
 
 // Checked reports whether this run of the node has founded a group, has had SetChecked called, or has heard a member that is checked.
+// It turns false again if a second member restarts.
 func (n *Node) Checked(group int) bool { return n.groups[group].checked }
 
 // SetChecked says that the node's machine has been held against copies outside the group. It does nothing unless the node has a member.
@@ -18,4 +24,49 @@ func (n *Node) SetChecked(group int) {
 // and the node would carry the word over to whichever history it joins later.
 func (g *group) learnChecked(h heard) {
 	g.checked = g.checked || g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs
+}
+
+// noteRestart comes before the answer to a question. A voter that has restarted asks before it joins any quorum, so a member
+// that may have missed what the other two published stops being checked before it can tell them so, or lead them.
+func (g *group) noteRestart(now time.Duration, from string, q *question) {
+	if !q.Silent || g.restarted[from] == q.Start {
+		return
+	}
+	if g.restarted == nil {
+		g.restarted = map[string]uint64{}
+	}
+	g.restarted[from] = q.Start
+	m, number := g.member, g.known.seatOf(from)
+	if m == nil || number < 0 || !g.known.Seats[number].Voter || !m.admitted && m.last.Index <= founding.Index {
+		return // founders are silent at first, too
+	}
+	g.checked = g.checked && slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
+		return s.Voter && s.Node != from && g.seated(now, s.Node) && !g.answers[s.Node].Unchecked
+	})
+}
+
+// SetCopied says whether this node's folder is a copy, which may lack what the node has acknowledged.
+func (n *Node) SetCopied(copied bool) { n.copied = copied }
+
+// Originals tells what is known of the voters' folders. A publish is on two of them, so enough says that at most one may be a copy.
+// someCopy says that one is.
+func (n *Node) Originals(now time.Duration, group int) (enough, someCopy bool) {
+	g, unsure := n.groups[group], 0
+	for _, s := range g.known.Seats {
+		own := s.Node == g.name()
+		switch {
+		case !s.Voter:
+		case own && n.copied, !own && g.up(now, s.Node) && g.answers[s.Node].Copied:
+			unsure, someCopy = unsure+1, true
+		case !own && !g.seated(now, s.Node):
+			unsure++
+		}
+	}
+	return g.known.voters() > 0 && unsure < 2, someCopy
+}
+
+// Seatless reports whether the group is known to have no seat for this node.
+func (n *Node) Seatless(group int) bool {
+	g := n.groups[group]
+	return g.busy == "" && g.member == nil && g.known.voters() > 0 && g.known.seatOf(g.name()) < 0
 }

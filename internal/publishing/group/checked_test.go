@@ -38,3 +38,73 @@ func TestANodeWithoutAMemberDoesNotVouchForTheBackupThatItJoins(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func playChecked(t *testing.T, story func(w *world, r *rescues)) {
+	w := newWorld(*from, 3, 1)
+	r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+	w.rescues = r
+	if err := w.play(func() {
+		for _, m := range w.machines {
+			m.start()
+		}
+		r.awaitWhole()
+		story(w, r)
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+// While it is cut off, the other two may be backed up, publish, and go back to that backup.
+func TestAMemberThatWasCutOffDoesNotVouchForTheOtherTwo(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		w.isolate(w.machines[0], 10*time.Second)
+		w.run(8 * time.Second)
+		for _, m := range w.machines[1:] {
+			m.keepDown()
+		}
+		w.run(time.Second)
+		for _, m := range w.machines[1:] {
+			m.bringUp()
+		}
+		r.awaitWhole()
+		for _, m := range w.machines {
+			if m.process.node.Checked(0) {
+				w.violate("two members have restarted, and %s takes the group for checked", m.name)
+			}
+		}
+		w.machines[1].process.node.SetChecked(0)
+		w.run(2 * time.Second)
+		if !w.machines[0].process.node.Checked(0) {
+			w.violate("it does not take the word of a member that has been checked since")
+		}
+	})
+}
+
+func TestAGroupStaysCheckedThroughRestartsOfOneMemberAtATime(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		for _, restarted := range w.machines {
+			restarted.keepDown()
+			w.run(time.Second)
+			restarted.bringUp()
+			r.awaitWhole()
+			for _, m := range w.machines {
+				if !m.process.node.Checked(0) {
+					w.violate("after a restart of %s, %s is not checked", restarted.name, m.name)
+				}
+			}
+		}
+	})
+}
+
+func TestOneCopyAmongTheVotersLeavesEnoughOriginalsAndTwoDoNot(t *testing.T) {
+	playChecked(t, func(w *world, _ *rescues) {
+		for copies, m := range w.machines {
+			w.run(2 * time.Second)
+			own := w.machines[2].process
+			if enough, some := own.node.Originals(own.clock(), 0); enough != (copies < 2) || some != (copies > 0) {
+				w.violate("with %d copies, enough is %v and someCopy is %v", copies, enough, some)
+			}
+			m.process.node.SetCopied(true)
+		}
+	})
+}

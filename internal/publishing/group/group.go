@@ -26,6 +26,8 @@ type group struct {
 	lost bool
 	// checked is what Node.Checked reports.
 	checked bool
+	// restarted has the last run of each node that has asked while it was silent.
+	restarted map[string]uint64
 	// claim is the id under which the node asks for its seat, or zero.
 	claim uint64
 	// known is the newest roster that the node knows to be committed.

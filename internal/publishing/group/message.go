@@ -71,6 +71,8 @@ type answer struct {
 	Reach int
 	// Unchecked is the opposite of Node.Checked, so that an earlier release counts as checked.
 	Unchecked bool `json:",omitempty"`
+	// Copied is what Node.SetCopied was last told.
+	Copied bool `json:",omitempty"`
 	// Unfit says that the node should not lead this group if another can.
 	Unfit bool `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.

@@ -35,6 +35,8 @@ type Node struct {
 	depositions int
 	// err is final. Once it is set, nothing is sent, written or applied.
 	err error
+	// copied is for SetCopied.
+	copied bool
 }
 
 type queuedWrite struct {
