@@ -3,10 +3,13 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
@@ -22,6 +25,21 @@ type contents struct {
 	salvage *Salvage
 	tables  []client.Table
 	bytes   int64
+	// sums has a hash of each chunk, as it was first read.
+	sums sync.Map
+}
+
+var errRotted = errors.New("its rows are not those that were checked, so its disk or this machine's memory is faulty")
+
+// holdToFirstRead ties the rows that are published to those that were checked, which may have been hours before.
+func (c *contents) holdToFirstRead(rows fileRows) error {
+	sum := xxh3.New()
+	_ = binary.Write(sum, binary.LittleEndian, rows.IDs)
+	_, _ = sum.Write(rows.stored)
+	if first, _ := c.sums.LoadOrStore(rows.chunk, sum.Sum64()); first != sum.Sum64() {
+		return errRotted
+	}
+	return nil
 }
 
 // survey reads the headers.
@@ -98,6 +116,9 @@ func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening fu
 		for _, part := range inTurns(sources) {
 			run(part.source, func() error {
 				rows, err := part.read()
+				if err == nil {
+					err = c.holdToFirstRead(rows)
+				}
 				if err == nil {
 					err = visit(running, rows)
 				}
