@@ -16,6 +16,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // faultyOrigin leads group 0, and gives each request the version 100 + its sequence.
@@ -25,6 +26,7 @@ type faultyOrigin struct {
 	loseLast  bool   // nor is its third and last
 	breakWith error  // ends the first stream
 	refuse    uint64 // a sequence that is always refused
+	flip      uint64 // bits of each version that flip on the way back
 	streams   atomic.Int32
 }
 
@@ -51,7 +53,7 @@ func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToG
 			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(sequence, 10)))
 			return status.Error(codes.InvalidArgument, "refused")
 		default:
-			if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: 100 + sequence, Sequence: sequence}); err != nil {
+			if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: (100 + sequence) ^ o.flip, Sequence: sequence}); err != nil {
 				return err
 			}
 		}
@@ -103,5 +105,15 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAVersionThatFlipsInAnAcknowledgementIsNoticed(t *testing.T) {
+	if knownbug.StillFails(t, "was acknowledged at version") {
+		return
+	}
+	p := sendThree(t, &faultyOrigin{flip: 1 << 20})[0]
+	if answer, err := p.wait(); err == nil && answer.Version != 100+p.sequence {
+		t.Errorf("part %d was acknowledged at version %d", p.sequence, answer.Version)
 	}
 }

@@ -237,6 +237,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
+- [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
+- [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
@@ -263,6 +265,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
+- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
+- [The rows of a damaged member's log can be removed beside two restored members](bug-orphan-with-unnamed-terms.md) (open)
+- [A bit that flips in an acknowledgement, or in an import's memory, is not noticed](bug-flips-in-a-client.md) (open)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)

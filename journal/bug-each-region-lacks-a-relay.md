@@ -7,7 +7,7 @@
 **Cause.** A group that had restarted whole [waited for all the relays of some region](bug-restored-origin-waited-by-the-clock.md). The relays that answered might be just those that lacked the newest publishes, and it took two to halt a group.
 
 **Fix.** Every relay now hears of every group's newest version under a [seal](bug-stolen-relay-makes-a-witness.md), whatever it holds, and one seal halts a group. So one relay is enough, if it was in touch at the log's end:
-its seal must be good, and from the log's last 64 seconds of publishing. A relay that was down by then, or has lost its folder, shows nothing. A whole region still does, as before.
+its seal must be good, and from the log's last 4 seconds of publishing ([at first 64](bug-one-member-vouches-for-two.md)). A relay that was down by then, or has lost its folder, shows nothing. A whole region still does, as before.
 
 **Tests.** `TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay`, `TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut`, `TestStatusSaysThatARestartedOriginWaitsForARegion`.
 

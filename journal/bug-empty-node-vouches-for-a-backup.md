@@ -14,4 +14,4 @@ A node that is loading its checkpoint was suspected too, and is ruled out: it as
 
 **Cost.** A new member learns it from the first answer after it has joined.
 
-**Limits.** A member that was checked and keeps running still vouches for the other two, even if it was cut off before the backup was made. The origin's wait of 10 s for the regions then stands alone.
+**Left.** A member that kept running [could still vouch for the other two](bug-one-member-vouches-for-two.md), which is now fixed.

@@ -21,3 +21,4 @@ Those rows are in doubt if a writer was replaced after the fork, and before any 
 just after the leader has logged a publish. In one it had stored the entry, and the publish was acknowledged. In the other it had not. The leader stops before it records a commit, so every disk that is left is the same in both.
 A returning disk must bring back the first, and so it brings back the second. That publish was sent before the fence and had no answer, so its trainer could not count on its absence. An [import](bug-merge-undoes-a-rollback.md) puts it in doubt.
 Members that an override has left out also go on taking publishes for as long as they have a leader that they confirm, since they know of no fence.
+What they acknowledge is on two of their disks, and is set aside before they rejoin, so it is not lost. And a merged row is published anew, on two disks, before any host has it.

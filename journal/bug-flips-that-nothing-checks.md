@@ -50,11 +50,14 @@ The version that an entry says the receiver holds needs no check: it only goes i
 A repaired feed loses its bases, whose memory comes back only when the copy is closed. These times were not measured.
 A Python `Batch` whose arrays are edited after it was made is now refused.
 
+## An import's files
+
+An import checked its files, and later read them again unchecked. Each chunk is now held to a hash of its first read, which costs one hash for each read: `TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck`.
+
 ## What is still under no checksum
 
-These have no test, and no fix has been tried.
-
-- The client's own memory: a row while it is being rounded, an answer once it has been checked, and the rows of `freshet import` before it sends them.
-- The versions with which a publish is acknowledged, and its importances. Neither reaches a host as a value.
+- The versions with which a publish is acknowledged, and the rows of `freshet import` while they are in its memory. That is [an open bug](bug-flips-in-a-client.md).
+- A row before a publisher has summed it, and an answer after a client has checked it. No check can cover those: a flip before the first sum leaves the very state that a caller who gave the other value would, and one after the last check is in the caller's own result.
+- A publish's importances. They only order rows whose deadlines are not near, so no value and no proof of freshness depends on them.
+- A version between the check of a file and the store, during a start. No row from a disk is served or fed until another node has compared it, so that can cost a refusal, and no wrong answer: see [bug 67](bug-67-flipped-version-and-election.md).
 - A ping's number while its frame is in a buffer. That can make a mark look newer by as long as the ping and its echo were under way.
-- A version between the check of a file and the store, during a start: see [bug 67](bug-67-flipped-version-and-election.md).

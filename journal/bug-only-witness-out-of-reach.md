@@ -2,7 +2,7 @@
 
 **Open.** No fix is possible for what is left: a backup that is a snapshot of whole disks. One that was made by copying files is fixed.
 
-**How it showed.** The origin was restored from a backup, and every region that was ahead of it stayed cut off for 10 s. That takes a cluster of one region, or another region that answers and is not ahead.
+**How it showed.** The origin was restored from a backup, and every region that was ahead of it stayed cut off for 10 s. That takes a cluster of one region, or another region, or a relay that was in touch until the backup, that answers and is not ahead.
 Publishes were then acknowledged on the backup, and reads answered from it. An operator who went back to the newer folders lost those publishes.
 
 **Found by.** The author of [the wait for a region's word](bug-restored-origin-waited-by-the-clock.md).
@@ -11,7 +11,7 @@ Publishes were then acknowledged on the backup, and reads answered from it. An o
 
 **Fix.** The folder itself can tell. Its file `ORIGINAL` holds that file's own inode number and time of birth, which a loss of power keeps and a copy does not. It is made anew each minute, so a backup shows even if it is written over the old files.
 A node on a copy, or on an empty folder, does not let a group go on until **every** relay has spoken, and none says that it is ahead. No seal is needed for that, since no thief can make a folder a copy.
-It is enough that another member is running and checked, or that the operator overrides. Until then the folder stays a copy, through restarts. [`checking.go`](../internal/node/origin/checking.go) has the rules.
+It is enough that [two members](bug-one-member-vouches-for-two.md) are running and checked, or that the operator overrides. Until then the folder stays a copy, through restarts. [`checking.go`](../internal/node/origin/checking.go) has the rules.
 
 **Tests.** `TestARestoredOriginWaitsForTheWordOfItsOnlyRegion`, `TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride`, `TestACopyOfAFolderIsToldFromTheOriginal`.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // newLeader returns a leader in term 1, and the one version that it has issued.
@@ -173,6 +174,39 @@ func TestAMemberThatMayFeedNobodySendsNoSeal(t *testing.T) {
 	if f.SetWithheld(true); f.seal(0).Version != 0 {
 		t.Error("a leader whose rows are in doubt seals them")
 	}
+}
+
+func TestARelayThatMissedTheLogsLastTenSecondsDoesNotBearItOut(t *testing.T) {
+	f := newSealingLeader(t)
+	old := f.seal(wire.Claim_KIND_SEALED)
+	for second := range 10 {
+		f.Refusals().Issue(f.history, f.version+row.Version(second+1)*row.PerSecond)
+	}
+	if f.hearOfSeals(time.Second, "relay", old); f.Refusals().Borne(f.node.Testimonies(0)) {
+		t.Error("it bears the log out")
+	}
+}
+
+func TestARelayWhoseHostIsAheadDoesNotBearTheLogOut(t *testing.T) {
+	f := newSealingLeader(t)
+	seal := f.seal(wire.Claim_KIND_SEALED)
+	f.hearOfSeals(time.Second, "relay", seal, &wire.Claim{Kind: wire.Claim_KIND_HOSTS, Term: seal.Term, Version: seal.Version + 1})
+	if f.Refusals().Borne(f.node.Testimonies(0)) {
+		t.Error("it bears the log out")
+	}
+}
+
+// A leader of the earlier release has published on a log that has a key, and the disks have been rolled back.
+func TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup(t *testing.T) {
+	if knownbug.StillFails(t, "halted is <nil>") {
+		return
+	}
+	f := newSealingLeader(t)
+	seal := f.seal(wire.Claim_KIND_SEALED)
+	for _, relay := range []string{"relay-1", "relay-2"} {
+		f.hearOfSeals(time.Second, relay, seal, &wire.Claim{Kind: wire.Claim_KIND_KNOWN, Term: seal.Term + 1, Version: seal.Version + 1})
+	}
+	f.expectHalted(time.Minute, true)
 }
 
 func TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut(t *testing.T) {
