@@ -226,6 +226,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [After a loss of power, nothing was published while each region lacked a relay](bug-each-region-lacks-a-relay.md)
+- [A `close` that succeeded left an old tower, if an optimizer had sat the last update out](bug-edit-after-a-skipped-step.md)
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)

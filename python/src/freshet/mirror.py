@@ -164,8 +164,11 @@ class Mirror:
         with self._changed:
             for changes in self._tables:
                 if changes.table == known:
-                    if known.dense and not (self._stepping or self._is_mid_update() or in_signal_handler()):
-                        self._set_whole(changes, _snapshot(changes))
+                    if known.dense and not (self._stepping or in_signal_handler()):
+                        if self._is_mid_update():  # It counts unless another optimizer's step follows at once.
+                            self._ended[changes] = _snapshot(changes)
+                        else:
+                            self._set_whole(changes, _snapshot(changes))
                     if not in_signal_handler():
                         changes.source.pin()
                     changes.suspect_all()
@@ -215,7 +218,7 @@ class Mirror:
     def _was_cut_short(self, leaving: BaseException) -> bool:
         """A signal may come anywhere, and so also in an edit by hand."""
         return _is_request_to_stop(leaving) and (
-            self._stepping or self._is_mid_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
+            self._stepping or self._has_half_an_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
         )
 
     def _fall_back(self) -> list[Snapshot]:
@@ -229,6 +232,10 @@ class Mirror:
 
     def _is_mid_update(self) -> bool:
         """Whether dense layers have had some of an update's steps, and not all."""
+        return False
+
+    def _has_half_an_update(self) -> bool:
+        """Whether they have, and have not been overwritten since."""
         return False
 
     def _pin(self) -> None:
@@ -248,6 +255,7 @@ class Mirror:
         """Flushes, and lets go of the model even if that fails. The publisher stays open.
 
         A call after one that failed fails too. To outlast an outage, call flush until it succeeds, or give no timeout.
+        While Ctrl-C or sys.exit is being handled, it publishes what is whole, and raises if that left parameters out.
         """
         self._owner.check("mirror")
         if self._complete:
@@ -260,6 +268,11 @@ class Mirror:
             self._complete = self._flush(timeout, sys.exception() or _why_the_program_ends())
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
+        if not self._complete and not all(whole.has_the_parameters() for whole in self._whole.values()):
+            raise FreshetError(
+                "the trainer may have been stopped in the middle of an update, so some tables were published as they "
+                "were before it: if the model is whole, call flush before close"
+            )
 
     def _start(self) -> None:
         self._thread.start()

@@ -284,6 +284,54 @@ def test_a_close_from_atexit_publishes_no_half_update(cluster, publisher):
     assert set(publisher._read(publisher.table("at_exit"), 0, lambda: True)) == {1}
 
 
+def sit_one_out(publisher, **options):
+    """The tower's second optimizer has had no step in the last update."""
+    tower = Tower()
+    often, seldom = split(tower)
+    mirror, seen = attach(publisher, [often, seldom], {"tower": tower}, **options)
+    backward(tower)
+    often.step()
+    return tower, mirror, seen
+
+
+def load_sevens(tower):
+    tower.load_state_dict({name: torch.full_like(weight, 7) for name, weight in tower.state_dict().items()})
+
+
+@pytest.mark.parametrize(("edit", "published"), [("load", {7}), ("marked", {0, 7}), ("clipped", {0})])
+def test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out(publisher, edit, published):
+    tower, mirror, seen = sit_one_out(publisher, every=3600)
+    with contextlib.suppress(SystemExit), mirror, torch.no_grad():
+        load_sevens(tower) if edit == "load" else tower.matrix.fill_(7)
+        if edit == "marked":
+            mirror.mark("tower")
+        raise SystemExit
+    assert seen[-1] == published
+
+
+def test_a_mark_counts_though_an_optimizer_sat_the_last_update_out(publisher, eventually):
+    tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
+    with mirror:
+        load_sevens(tower)
+        mirror.mark("tower")
+        eventually(lambda: seen[-1:] == [{7}])
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_a_close_after_ctrl_c_publishes_the_model_or_raises(publisher, flushes):
+    tower = Tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, every=3600)
+    try:
+        raise KeyboardInterrupt
+    except KeyboardInterrupt:
+        load_sevens(tower)
+        if flushes:
+            mirror.flush()
+        with contextlib.nullcontext() if flushes else pytest.raises(FreshetError, match="call flush before close"):
+            mirror.close()
+    assert seen[-1] == ({7} if flushes else {0})
+
+
 class Model(nn.Module):
     """Its forward pass lasts until the mirror has been round."""
 

@@ -98,6 +98,9 @@ class OptimizerMirror(Mirror):
     def _is_mid_update(self) -> bool:
         return any(update.stepped for update in self._updates)
 
+    def _has_half_an_update(self) -> bool:
+        return any(update.stepped and not update.is_overwritten() for update in self._updates)
+
     def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
         """A backward pass inside a step, as from a closure, belongs to that step."""
         if weight in update.stepped and not self._stepping:

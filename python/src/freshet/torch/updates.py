@@ -33,6 +33,7 @@ class SplitUpdate:
         #: The parameters that have had their step, if others have not.
         self.stepped: set[torch.Tensor] = set()
         self._steppers: list[Optimizer] = []  # who gave them that
+        self._edits: dict[torch.Tensor, int] = {}  # autograd's count for each parameter, after the last of those steps
         self._saw_backward = False  # since the last update that was complete
         if sum(map(bool, self._parts().values())) > 1:
             self._watch()
@@ -42,7 +43,11 @@ class SplitUpdate:
             self._hooks.popitem()[1].remove()
 
     def end(self) -> None:
-        self.stepped, self._steppers = set(), []
+        self.stepped, self._steppers, self._edits = set(), [], {}
+
+    def is_overwritten(self) -> bool:
+        """Whether every parameter has been written or replaced since the last step, as by load_state_dict."""
+        return all(self._edits.get(weight) != weight._version for weight in self._parameters())
 
     def before(self, optimizer: Optimizer) -> None:
         """Raises ValueError for a step of which it cannot be told which update it belongs to."""
@@ -71,6 +76,8 @@ class SplitUpdate:
         if all(part <= self.stepped for part in parts.values()):
             self.end()
             self._saw_backward = False
+        else:
+            self._edits = {weight: weight._version for weight in self._parameters()}
 
     def _parts(self) -> dict[Optimizer, set[torch.Tensor]]:
         ours = set(self._trained())
@@ -81,6 +88,12 @@ class SplitUpdate:
 
     def _trained(self) -> list[torch.Tensor]:
         return [each for each in Layout(self._module, self._mirrored).tensors if each.requires_grad and each.is_leaf]
+
+    def _parameters(self) -> list[torch.Tensor]:
+        """Frozen ones too, since a trainer may freeze and thaw them between two steps."""
+        tensors = Layout(self._module, self._mirrored).tensors
+        kept = (each for each in tensors if isinstance(each, nn.Parameter) or each.requires_grad)
+        return [each for each in kept if not each.is_inference()]
 
     def _watch(self) -> None:
         for weight in self._trained():
