@@ -251,6 +251,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
+- [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)

@@ -25,7 +25,7 @@ cross with each version of them, and on a full link a host would seldom hold two
 
 **Cost.**
 
-- Weights that an earlier release imported, or that were only ever published by hand, are refused until the module is imported again or mirrored. Do that before rankers are upgraded.
+- Weights that an earlier release imported, or that were only ever published by hand, are refused until the module is imported again or mirrored, [with those same weights](bug-layout-over-unknown-weights.md). Do that before rankers are upgraded.
 - A table's first weights of a size cannot be loaded until the list has arrived too. On a full link that can take up to the staleness target.
 - A table can never hold two layouts of one size, even with others between them, and an import is now held to that too. An imported module's integer buffers must equal the ranker's.
 - One read from the origin for each publish of a tower. An import no longer counts that row, and takes no ordinary layer under its id.

@@ -73,22 +73,34 @@ func addLayouts(list, more []moduleLayout) ([]moduleLayout, error) {
 			list = append(list, l)
 		case list[at] != l:
 			return nil, fmt.Errorf("it has held %d weights of a module with other names, shapes, ties or integer buffers, and a ranker could load one as the other: "+
-				"import this module into a new table. Or, if no ranker loads from the table, delete its row %d", l.size(), uint64(layoutsID))
+				"import this module into a new table. Or, if no ranker loads from the table, delete its rows 0 and %d", l.size(), uint64(layoutsID))
 		}
 	}
 	return list, nil
 }
 
+// tableLayouts is what the files have for one table.
+type tableLayouts struct {
+	layouts []moduleLayout
+	// weights is layer 0, if they have it.
+	weights *block
+}
+
 // listLayouts adds the files' layouts to their tables' lists. It comes before any weights are published.
 func (m *importer) listLayouts(ctx context.Context, files *contents) error {
-	wanted := map[client.Table][]moduleLayout{}
+	wanted := map[client.Table]tableLayouts{}
 	for _, s := range files.sources {
 		for _, b := range s.blocks {
 			layouts, err := b.layouts()
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.path, err)
 			}
-			wanted[b.table] = append(wanted[b.table], layouts...)
+			ours := wanted[b.table]
+			ours.layouts = append(ours.layouts, layouts...)
+			if b.table.Dimension == 0 && b.layer == 0 {
+				ours.weights = b
+			}
+			wanted[b.table] = ours
 		}
 	}
 	missing, err := m.longerLists(ctx, wanted)
@@ -102,7 +114,7 @@ func (m *importer) listLayouts(ctx context.Context, files *contents) error {
 	}
 }
 
-func (m *importer) publishLists(ctx context.Context, wanted map[client.Table][]moduleLayout) error {
+func (m *importer) publishLists(ctx context.Context, wanted map[client.Table]tableLayouts) error {
 	publisher, err := patiently(ctx, m.OpenAs, layoutsWriter)
 	if err != nil {
 		return err
@@ -116,19 +128,27 @@ func (m *importer) publishLists(ctx context.Context, wanted map[client.Table][]m
 }
 
 // longerLists returns the origin's lists that lack some wanted layouts, with those added.
-func (m *importer) longerLists(ctx context.Context, wanted map[client.Table][]moduleLayout) (lists []client.Batch, _ error) {
-	for table, layouts := range wanted {
-		if len(layouts) == 0 {
+func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tableLayouts) (lists []client.Batch, _ error) {
+	for table, ours := range wanted {
+		if len(ours.layouts) == 0 {
 			continue
 		}
-		live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
-			return m.Origin.Read(ctx, table.Name, ids)
-		}, []uint64{layoutsID})
+		read := func(ctx context.Context, id uint64) ([]client.PublishedRow, error) {
+			return m.Origin.Read(ctx, table.Name, []uint64{id})
+		}
+		held, err := patiently(ctx, read, 0) // first, since others write the list before their weights
+		if err != nil {
+			return nil, err
+		}
+		live, err := patiently(ctx, read, layoutsID)
 		if err != nil {
 			return nil, err
 		}
 		before := decodeLayouts(table.Format, live[0].Value)
-		after, err := addLayouts(before, layouts)
+		after, err := addLayouts(before, ours.layouts)
+		if err == nil {
+			err = m.checkUndescribed(ctx, table, held, after[len(before):], ours.weights)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("table %s: %w", table.Name, err)
 		}
@@ -139,6 +159,29 @@ func (m *importer) longerLists(ctx context.Context, wanted map[client.Table][]mo
 		}
 	}
 	return lists, nil
+}
+
+// checkUndescribed refuses a new entry that would vouch for weights in layer 0 other than the files' own.
+func (m *importer) checkUndescribed(ctx context.Context, table client.Table, held []client.PublishedRow, added []moduleLayout, ours *block) error {
+	if len(added) == 0 || held[0].Value == nil {
+		return nil
+	}
+	size := uint64(len(client.Decode(nil, table.Format, held[0].Value)))
+	if !slices.ContainsFunc(added, func(l moduleLayout) bool { return l.size() == size }) {
+		return nil
+	}
+	if ours != nil {
+		rows, err := ours.chunks()[0].read()
+		if err != nil {
+			return err
+		}
+		grid, err := m.gridFor(ctx, rows.chunk)
+		if err != nil || len(rows.differing(held, grid).IDs) == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("it has %d weights whose layout is not known, and a ranker could load them as this module's: "+
+		"first import their file again, or import this module into a new table. Or, if no ranker loads from the table, delete its row 0", size)
 }
 
 // layouts returns that of a module, or those of a list that was exported.

@@ -18,7 +18,7 @@ FORMATS = ["fp32", "fp16", "bf16", "int8"]
 
 @pytest.fixture(scope="module")
 def cluster():
-    names = ["plain", "history", "rolled_back", "raced", "lost", "renamed"]
+    names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "undescribed_mirror", "undescribed_import"]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
         yield cluster
@@ -132,3 +132,19 @@ def test_a_mirror_lists_its_layout_again_if_the_origin_has_lost_it(publisher):
         publisher.delete("lost", [LAYOUT_ID])
         tower.weight.data += 1
     assert is_listed(publisher, "lost", tower)
+
+
+@pytest.mark.parametrize("way", ["mirror", "import"])
+def test_a_new_layout_vouches_for_no_other_weights_that_the_table_has(publisher, import_module, way):
+    """Its list may reach a host long before its weights do."""
+    table, earlier, other = f"undescribed_{way}", matrix(4, 8), matrix(8, 4)
+    publisher.publish(table, [0], earlier.weight.detach().ravel())  # as an earlier release's import
+    if way == "mirror":
+        with pytest.raises(ValueError, match="whose layout is not known"):
+            mirror(publisher, table, other)
+        with freshet.torch.attach(publisher, [], {table: earlier}):
+            earlier.weight.data += 1
+    else:
+        assert "whose layout is not known" in import_module(table, other)
+        assert not import_module(table, earlier)
+    assert is_listed(publisher, table, earlier)

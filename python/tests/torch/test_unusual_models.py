@@ -228,7 +228,7 @@ def all_copies_have(reader, table, id, row):
 
 def load(publisher, reader, eventually, trained, ranker):
     """Mirrors one module, and loads another once every host has its weights and their description."""
-    publisher.delete("tower", [LAYOUT_ID])  # The tests share the table.
+    publisher.delete("tower", [0, LAYOUT_ID])  # The tests share the table.
     mirror, acknowledged = attach(publisher, [], {"tower": trained})
     mirror.close()
     check = copy.deepcopy(trained)
@@ -303,11 +303,11 @@ def test_a_mirrored_tower_is_exported_and_imported(cluster, publisher, reader, e
     load(publisher, reader, eventually, nn.Linear(2, 6), nn.Linear(2, 6))
     command = ["freshet", "import", "--config", cluster.config, tmp_path / "saved"]
     assert b"into a new table" in subprocess.run(command, capture_output=True).stderr  # It has as many weights.
-    publisher.delete("tower", [LAYOUT_ID])
+    publisher.delete("tower", [0, LAYOUT_ID])
     subprocess.run(command, check=True)
 
     def is_loaded():
-        with contextlib.suppress(ValueError):
+        with contextlib.suppress(ValueError, freshet.FreshetError):
             freshet.torch.load_dense(reader, "tower", ranker)
         return torch.equal(ranker.weight, trained.weight)
 

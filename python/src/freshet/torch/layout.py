@@ -14,7 +14,9 @@ from numpy.typing import NDArray
 from torch import nn
 
 from freshet.batch import Batch
+from freshet.changes import Snapshot
 from freshet.errors import FencedError
+from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
@@ -130,8 +132,9 @@ def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:
 class LayoutRow:
     """A mirror's part in the row LAYOUT_ID."""
 
-    def __init__(self, table: Table, layout: Layout) -> None:
+    def __init__(self, table: Table, layout: Layout, first: Snapshot) -> None:
         self._table, self._layout = table, layout
+        self._first: Snapshot | None = first  # the module as it was attached, until its layout has been listed
 
     def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
         """Returns once the origin lists the layout."""
@@ -140,12 +143,30 @@ class LayoutRow:
             withdrawn.wait(secrets.SystemRandom().uniform(0, pause))  # Mirrors that start together fence each other.
             pause = min(2 * pause + 0.1, 10)
             with contextlib.suppress(FencedError), publisher._open_another(_WRITER) as writer:
-                earlier = self._read(publisher, withdrawn)
+                # In this order, since others write the list before their weights.
+                held, earlier = self._read(publisher, withdrawn, 0), self._read(publisher, withdrawn)
                 if not self._is_in(earlier):
+                    self._check_undescribed(held, publisher.grid(self._table.name))
                     writer.submit_batch(self._layout.row(self._table, earlier)).wait()
+        self._first = None
 
-    def _read(self, publisher: Publisher, withdrawn: threading.Event) -> NDArray[np.float32] | None:
-        return publisher._read(self._table, LAYOUT_ID, lambda: not withdrawn.is_set())
+    def _check_undescribed(self, held: NDArray[np.float32] | None, grid: Grid) -> None:
+        """A new entry also vouches for as many weights that hosts have already, so those must be this module's."""
+        if self._first is None or held is None or len(held) != self._layout.size:
+            return
+        weights = self._first.read()
+        ours = (each.encode(self._table.format, np.zeros(1, np.uint64), weights) for each in (Grid(), grid))
+        if not any(np.array_equal(decode(self._table.format, values)[0], held) for values in ours):
+            raise ValueError(
+                f"table {self._table.name!r} has as many weights whose layout is not known, and a ranker could load "
+                "them as this module's: attach the module while it has those weights, or import their file again, or "
+                "give the module a new table. Or, if no ranker loads from the table, delete its row 0"
+            )
+
+    def _read(
+        self, publisher: Publisher, withdrawn: threading.Event, id: int = LAYOUT_ID
+    ) -> NDArray[np.float32] | None:
+        return publisher._read(self._table, id, lambda: not withdrawn.is_set())
 
     def _is_in(self, row: NDArray[np.float32] | None) -> bool:
         matches = self._layout.matches(row)
@@ -153,7 +174,7 @@ class LayoutRow:
             raise ValueError(
                 f"table {self._table.name!r} has had as many weights from a module whose tensors have other names or "
                 "shapes, or whose integer buffers have other values, and a ranker could load one as the other: give "
-                f"this module a new table. Or, if no ranker loads from the table, delete its row {LAYOUT_ID}"
+                f"this module a new table. Or, if no ranker loads from the table, delete its rows 0 and {LAYOUT_ID}"
             )
         return bool(matches)
 

@@ -107,7 +107,8 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     if matches is None:
         raise FreshetError(
             f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
-            "were published as plain numbers, or imported by an earlier release: mirror the module, or import it again"
+            "were published as plain numbers, or imported by an earlier release: mirror or import the module with "
+            "those same weights"
         )
     if not matches:
         raise ValueError(

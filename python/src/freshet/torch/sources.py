@@ -181,7 +181,7 @@ def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module
             f"table {table.name!r} is dense, and its module has {layers.dimension} weights: give each dense table a "
             "module with some, and at most 64 MiB. An embedding inside it counts, unless it has a table of its own"
         )
-    return Changes(table, layers), LayoutRow(table, layers.layout)
+    return Changes(table, layers), LayoutRow(table, layers.layout, layers.snapshot())
 
 
 def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
