@@ -247,6 +247,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
 - [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
+- [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -157,7 +158,7 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 			b.layer = layer
 		case known && table.Dimension > 0 && part == "ids" && named[table.Name] == nil && named[table.Name+".weight"] == nil:
 			return fmt.Errorf("%s has no weights beside it: put both in one file", name)
-		case known && (part == "ids" || part == "versions"):
+		case known && table.Dimension > 0 && (part == "ids" || part == "versions"):
 			continue
 		case inModule:
 			names := append(s.otherNames(tensor.Name, module, tables, renames), name)
@@ -173,6 +174,12 @@ func (s *source) findBlocks(tables map[string]client.Table, renames map[string]s
 		}
 		s.blocks = append(s.blocks, b)
 	}
+	// A module may have buffers of these names. With no other tensor, they only go with a table's numbered layers.
+	maps.DeleteFunc(modules, func(table client.Table, tensors []moduleTensor) bool {
+		return !slices.ContainsFunc(tensors, func(t moduleTensor) bool {
+			return t.Name != table.Name+".ids" && t.Name != table.Name+".versions"
+		})
+	})
 	return s.joinModules(modules)
 }
 

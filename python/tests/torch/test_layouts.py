@@ -18,7 +18,8 @@ FORMATS = ["fp32", "fp16", "bf16", "int8"]
 
 @pytest.fixture(scope="module")
 def cluster():
-    names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "undescribed_mirror", "undescribed_import"]
+    names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "masked", "live", "beside"]
+    names += ["undescribed_mirror", "undescribed_import"]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
         yield cluster
@@ -148,3 +149,20 @@ def test_a_new_layout_vouches_for_no_other_weights_that_the_table_has(publisher,
         assert "whose layout is not known" in import_module(table, other)
         assert not import_module(table, earlier)
     assert is_listed(publisher, table, earlier)
+
+
+@pytest.mark.parametrize("name", ["ids", "versions"])
+def test_a_buffer_counts_though_it_is_named_as_a_part_of_an_export(publisher, import_module, name):
+    tower = matrix(2, len(name))
+    tower.register_buffer(name, torch.arange(4))
+    assert not import_module("masked", tower)
+    assert is_listed(publisher, "masked", tower)
+
+
+def test_a_tower_is_restored_beside_the_live_one_with_its_layouts(publisher, run, tmp_path):
+    tower = matrix(4, 8)
+    mirror(publisher, "live", tower)
+    assert not run("export", "--table=live", tmp_path / "saved")
+    renames = [f"--rename=live.{layer}=beside.{layer}" for layer in (0, LAYOUT_ID)]
+    assert not run("import", tmp_path / "saved", "--table=beside", *renames)
+    assert is_listed(publisher, "beside", tower)
