@@ -11,7 +11,7 @@ The call succeeded, and hosts kept a tower with half an update. So they did if t
 [snapshots](bug-half-a-hand-edit.md), and embeddings as they are. If a tower has changed since, it logs a warning. If its parameters have, a handler's `flush` or `close` then raises `FreshetError`.
 A `close` from `atexit` counts as one during `sys.exit`.
 
-Python does not mark such a frame. It is known by its arguments, or by its function being installed. A handler that has both deleted its arguments and removed itself is not seen.
+Python does not mark such a frame. It is known by its arguments, or, [if it has deleted or changed them](bug-handler-called-in-the-ordinary-way.md), by its function being installed. A handler that has both deleted its arguments and removed itself is not seen.
 
 **Tests.** `test_a_close_from_atexit_publishes_no_half_update`, `test_a_signals_handler_publishes_no_half_update`, `test_a_signal_between_two_updates_loses_neither`.
 

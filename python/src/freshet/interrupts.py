@@ -54,17 +54,30 @@ def came_from_a_signal(failure: BaseException | None) -> bool:
 def _has_a_handler(frames: Iterable[FrameType]) -> bool:
     """Python does not mark a handler's call. But it is given a number and the frame that it interrupts.
 
-    One that has deleted its arguments is known by being installed.
+    One that has deleted or changed those is known by being installed. That alone says nothing: a handler may also be
+    called in the ordinary way, and all that a decorator wraps share one code.
     """
-    installed = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+    installed = {int(number): getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
     for frame in frames:
         names, rest, _, values = inspect.getargvalues(frame)
-        arguments = [values.get(name) for name in names]
-        if rest and isinstance(values.get(rest), tuple):
-            arguments += values[rest]
-        if frame.f_code in installed or any(
-            isinstance(number, int) and isinstance(given, FrameType) and given is frame.f_back
-            for number, given in itertools.pairwise(arguments)
+        named = [values.get(name) for name in names]
+        more = values.get(rest) if rest else ()
+        if any(
+            isinstance(number, int) and _is_caller(given, frame)
+            for number, given in itertools.pairwise([*named, *(more if isinstance(more, tuple) else ())])
+        ):
+            return True
+        if frame.f_code in installed.values() and (
+            not isinstance(more, tuple)
+            or any(name not in values or _is_caller(values[name], frame) for name in names)
+            or any(
+                isinstance(number, int) and installed.get(number) is frame.f_code and given is not None
+                for number, given in itertools.pairwise(named)
+            )
         ):
             return True
     return False
+
+
+def _is_caller(given: object, frame: FrameType) -> bool:
+    return isinstance(given, FrameType) and given is frame.f_back

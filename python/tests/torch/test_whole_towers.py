@@ -17,6 +17,7 @@ from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 import freshet.mirror
 import freshet.torch
 from freshet import FreshetError
+from freshet.interrupts import in_signal_handler
 from freshet.local import Cluster
 
 QUICKLY = {"every": 0.01, "dense_every": 0.01}
@@ -261,6 +262,42 @@ def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action
         interrupt(handle)
     assert seen[-1] == {1}
     mirror.close()
+
+
+@pytest.mark.usefixtures("interrupt")
+@pytest.mark.parametrize("shared", ["function", "decorator"])
+def test_an_ordinary_call_of_a_handlers_code_is_no_signal(publisher, shared):
+    tower = Tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, every=3600)
+
+    def finish(*_):
+        load_sevens(tower)
+        mirror.close()
+
+    if shared == "decorator":
+        finish = torch.no_grad()(finish)
+    signal.signal(signal.SIGUSR1, finish if shared == "function" else torch.no_grad()(lambda *_: None))
+    finish()
+    assert seen[-1] == {7}
+
+
+@pytest.mark.parametrize("lost", ["number", "frame", "both", "rest"])
+def test_a_handler_is_known_though_it_has_lost_its_arguments(interrupt, lost):
+    known = []
+
+    def handle(number, frame):
+        number = "SIGUSR1" if lost == "number" else number
+        frame = "another" if lost == "frame" else frame
+        if lost == "both":
+            del number, frame
+        known.append(in_signal_handler())
+
+    def handle_any(*_):
+        for _ in range(1):
+            known.append(in_signal_handler())
+
+    interrupt(handle_any if lost == "rest" else handle)
+    assert known == [True]
 
 
 CLOSES_AT_EXIT = """
