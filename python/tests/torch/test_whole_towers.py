@@ -446,6 +446,19 @@ def test_a_weight_that_is_computed_is_published_after_a_step_with_no_flush(publi
         eventually(lambda: seen[-1] == {1})
 
 
+def test_a_weight_that_is_computed_is_not_rounded_by_autocast(publisher):
+    class Mixed(nn.Module):
+        def forward(self, weight):
+            return weight @ torch.eye(8)
+
+    users = nn.Embedding.from_pretrained(torch.full((4, 8), 1 + 2**-12))
+    nn.utils.parametrize.register_parametrization(users, "weight", Mixed())
+    mirror, seen = attach(publisher, [], {"users": users}, every=3600)
+    with torch.autocast("cpu"):
+        mirror.close()
+    assert seen == [{1 + 2**-12}]
+
+
 class HalfAnEditError(Exception):
     """Only this counts as the expected failure."""
 

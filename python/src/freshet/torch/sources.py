@@ -4,6 +4,7 @@ torch.export, functional_call and their like put other tensors into a module for
 only tensors that the trainer has found in the module, in one of its own calls to the mirror.
 """
 
+import contextlib
 import operator
 import sys
 from collections.abc import Callable, Collection
@@ -192,7 +193,10 @@ def _weight_of(module: nn.Embedding | nn.EmbeddingBag) -> torch.Tensor:
     """module.weight would go through parametrize.cached(), whose cache all threads share, and leave a stale entry."""
     if not parametrize.is_parametrized(module, "weight"):
         return module.weight
-    with torch.no_grad():
+    with torch.no_grad(), contextlib.ExitStack() as exact:  # The trainer may call from inside autocast.
+        for device in {tensor.device.type for tensor in Layout(module).state()}:
+            if torch.amp.is_autocast_available(device):
+                exact.enter_context(torch.autocast(device, enabled=False))
         return cast(torch.Tensor, module.get_submodule("parametrizations.weight")())
 
 
