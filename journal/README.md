@@ -307,6 +307,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
+- [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)

@@ -354,6 +354,34 @@ def test_a_mark_counts_though_an_optimizer_sat_the_last_update_out(publisher, ev
         eventually(lambda: seen[-1:] == [{7}])
 
 
+@pytest.mark.parametrize("how", ["another step", "by hand"])
+def test_updates_in_blocks_are_published_after_one_that_an_optimizer_sat_out(publisher, eventually, how):
+    tower = Tower()
+    often, seldom = split(tower)
+    mirror, seen = attach(publisher, [often, seldom], {"tower": tower}, **QUICKLY)
+    with mirror:
+        backward(tower)
+        often.step()
+        with mirror.step():
+            if how == "by hand":
+                backward(tower)
+                tower.matrix.data += 1
+            else:
+                often.step()
+        eventually(lambda: seen[-1:] == [{0, 2}])
+
+
+def test_a_new_optimizer_for_each_batch_begins_an_update(publisher, eventually):
+    tower = Tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, **QUICKLY)
+    with mirror:
+        for _ in range(3):
+            backward(tower)
+            optim.SGD(tower.parameters(), lr=1).step()
+        tower.matrix.data += 1  # so that only the copy from the last step's beginning can be published
+        eventually(lambda: {2} in seen or {3} in seen)
+
+
 @pytest.mark.parametrize("flushes", [False, True])
 def test_a_close_after_ctrl_c_publishes_the_model_or_raises(publisher, flushes):
     tower = Tower()

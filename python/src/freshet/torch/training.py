@@ -102,10 +102,14 @@ class OptimizerMirror(Mirror):
         return any(update.stepped and not update.is_overwritten() for update in self._updates)
 
     def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
-        """A backward pass inside a step, as from a closure, belongs to that step."""
-        if weight in update.stepped and not self._stepping:
+        """A backward pass inside an optimizer's step, as from a closure, belongs to that step."""
+        if weight in update.stepped and (not self._stepping or self._is_only_in_a_block()):
             update.end()
             self._steppers.clear()
+
+    def _is_only_in_a_block(self) -> bool:
+        """Whether the trainer is inside `with mirror.step():`, but in no optimizer's step."""
+        return self._open_steps > 0 and self._stepper is None
 
     def _begins_update(self, stepper: Optimizer | None) -> bool:
         """Whether a step, which is by hand for None, is the first of several that update the model together.
@@ -116,6 +120,8 @@ class OptimizerMirror(Mirror):
         """
         if self._stepping:
             return False
+        if stepper is not None and stepper not in self._steppers:
+            self._steppers[:] = [stepper if _takes_the_place_of(stepper, each) else each for each in self._steppers]
         if stepper in self._steppers[:1] or (stepper not in self._steppers and self._follows_a_backward_pass()):
             self._steppers.clear()
         begins = not self._steppers or stepper in self._steppers
@@ -190,6 +196,9 @@ class OptimizerMirror(Mirror):
         if not self._stepping:
             for update in self._updates:
                 update.before(optimizer)
+        elif self._is_only_in_a_block():
+            for update in self._updates:
+                update.end_if_repeated(optimizer)
         self._begin_step(begins_update=self._begins_update(optimizer))
         if not self._is_inner_step():
             self._stepper, self._call = optimizer, next(_step_calls(), None)
@@ -258,6 +267,15 @@ def _hook_all_optimizers() -> None:
 
     register_optimizer_step_pre_hook(before)
     register_optimizer_step_post_hook(after)
+
+
+def _takes_the_place_of(new: Optimizer, old: Optimizer | None) -> bool:
+    """A trainer may make a new optimizer for each batch."""
+
+    def weights(optimizer: Optimizer) -> set[torch.Tensor]:
+        return {weight for group in optimizer.param_groups for weight in group["params"]}
+
+    return old is not None and type(old) is type(new) and weights(old) == weights(new)
 
 
 def _gradient(module: _Embedding) -> torch.Tensor | None:

@@ -49,6 +49,10 @@ class SplitUpdate:
         """Whether every parameter has been written or replaced since the last step, as by load_state_dict."""
         return all(self._edits.get(weight) != weight._version for weight in self._parameters())
 
+    def end_if_repeated(self, optimizer: Optimizer) -> None:
+        if optimizer in self._steppers:
+            self.end()
+
     def before(self, optimizer: Optimizer) -> None:
         """Raises ValueError for a step of which it cannot be told which update it belongs to."""
         self._optimizers.add(optimizer)
@@ -60,8 +64,7 @@ class SplitUpdate:
         self._watch()
         if torch._C._current_graph_task_id() != -1:
             raise self._refusal("inside the backward pass")
-        if parts[optimizer] & self.stepped and optimizer in self._steppers:
-            self.end()
+        self.end_if_repeated(optimizer)
         listed_later = self._listed[self._listed.index(optimizer) + 1 :] if optimizer in self._listed else []
         if not self._saw_backward and any(earlier in listed_later for earlier in self._steppers):
             raise self._refusal("with no backward pass, and not in the order in which they are listed")
