@@ -39,3 +39,25 @@ func TestARetiredTableDoesNotStopTheImportOfASalvage(t *testing.T) {
 	c.mustCommand("redelete", rescued)
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
 }
+
+func TestADropThatTheOriginHasLostIsNotPassedOver(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	backups := c.backUpOrigin()
+	c.retire("users", true)
+	c.must(c.origin().Drop(c.ctx, "users"))
+	c.expectNothingToMend() // by its end, the host has had the drop
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	host, rescued := c.Hosts[0], t.TempDir()
+	c.stopAll(host)
+	if output, err := c.salvage(rescued, host.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.overrideOnceRegionsAreSafe()
+	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "table users is retired, so 100 of its rows") {
+		t.Errorf("redelete says (%v): %s", err, output)
+	}
+}

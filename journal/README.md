@@ -259,6 +259,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
+- [A drop that the origin had lost was undone in silence](bug-lost-drop-passed-over.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)

@@ -94,7 +94,7 @@ func withoutRetired(all []snapshot.Outcome, count func(snapshot.Outcome) (lost, 
 			inUse = append(inUse, o)
 		} else if rows > 0 {
 			leftOut = errors.Join(leftOut, fmt.Errorf("table %s is retired, so %d of its rows were left as the origin has them. The other tables are not affected. "+
-				"If those rows matter, keep the salvage, remove `retired` from the configuration, and run this again with --table %[1]s", o.Table, rows))
+				"If it had been dropped, run `freshet drop` again. If those rows matter, keep the salvage, remove `retired` from the configuration, and run this again with --table %[1]s", o.Table, rows))
 		}
 	}
 	return inUse, leftOut

@@ -77,7 +77,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	}
 	for _, table := range chosen {
 		switch {
-		case table.Retired && len(m.Tables) == 0 && len(m.Renames) == 0 && manifest != nil && manifest.listsAsEmpty(table.Name):
+		case table.Retired && c.salvage == nil && len(m.Tables) == 0 && len(m.Renames) == 0 && manifest != nil && manifest.listsAsEmpty(table.Name):
 			// It was dropped before the export, and stays in the configuration for good.
 		case found[table.Name] && table.Retired && (c.salvage == nil || len(m.Tables) > 0):
 			// A salvage goes on with the other tables, and only counts this one's rows.
