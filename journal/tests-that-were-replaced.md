@@ -62,9 +62,6 @@ Again the checker wrote none of the changes. The product passes all that was mad
 | `TestARestoredOriginWaitsForTheWordOfARegion`, `TestARestoredOriginWaitsForRelaysThatAreSlowToConnect`, `TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses` | Nothing, but the origin now [sees that their folders are copies](bug-only-witness-out-of-reach.md), and waits for every relay. | That hid the waits which guard a rolled-back disk: with both taken out, the first two passed. All three now run both ways, and those two then fail. |
 | The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed too old (`override-ahead`, seed 695245). If that write may be lost, it now goes by the last one that was safe, or else the first. | The old one was wrong. But the new one went back even to a write that other bytes had replaced for good, and so excused the delete of a newer row. It no longer does. `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder` has that case, and the record of that seed still passes. |
 | `publishOntoBackup`, in the simulation | Where the origin seals, it did not check that witnesses halt it. | Hearsay rightly halts nothing, but the whole check had gone. One good seal in the log, or two witnesses that are not hearsay, must now halt it. |
-| `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It then deletes the list of layouts, as its `load` does, and goes on as before. | It rolls a table back to another layout with as many weights, which [a host could mix up](bug-weights-without-a-layout.md). |
-| `load` in `test_unusual_models.py`, and `test_a_mirrored_tower_is_exported_and_imported` again | Where they delete the list of layouts to use the table again, they delete row 0 too. The second's wait for the right weights goes on while a host has those deletions. **Not yet checked.** | A new layout over other weights that have none [is now refused](bug-layout-over-unknown-weights.md). |
-| The fixture `leave` of `test_rows_on_their_way.py` | It also counts as refused a request that has expired on the clock that it names. Where the origin is not cut off it takes the expiry out, so that the cancellation is still tested. | [The refusal is new](bug-sent-row-lands-late.md). |
 
 ### As strict
 
@@ -82,6 +79,7 @@ Again the checker wrote none of the changes. The product passes all that was mad
 | `contents`, in `e2e` | It also leaves out [a host's file of sites](bug-caller-admitted-at-a-start.md). | That has no rows, and is always written. |
 | `systemCalls`, in `internal/layering` | It lists the two files that tell a folder from its copy. | No simulation calls them. |
 | `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It deletes the list of layouts, and goes on as before. | The refusal is [a recorded cost](bug-weights-without-a-layout.md). |
+| The same, and `load` in `test_unusual_models.py` | Where they delete that list to use the table again, they delete row 0 too. The wait for the right weights goes on while a host has those deletions. | A layout over weights that have none [is now refused](bug-layout-over-unknown-weights.md). The weights must still come to be equal. |
 | The fixture `leave` of `test_rows_on_their_way.py` | A request that has expired counts as refused. | Only the node whose clock it names is believed. Where the cancellation is tested, the expiry is taken out. |
 | Five mutants | They patch the new text. | Each plants the same bug. |
 
