@@ -274,6 +274,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
 - [The rows of a damaged member's log can be removed beside two restored members](bug-orphan-with-unnamed-terms.md) (open)
 - [A bit that flips in an acknowledgement, or in an import's memory, is not noticed](bug-flips-in-a-client.md) (open)
+- [A ping that flips on its way can make a mark look newer](bug-flipped-ping.md) (open)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)

@@ -60,4 +60,4 @@ An import checked its files, and later read them again unchecked. Each chunk is 
 - A row before a publisher has summed it, and an answer after a client has checked it. No check can cover those: a flip before the first sum leaves the very state that a caller who gave the other value would, and one after the last check is in the caller's own result.
 - A publish's importances. They only order rows whose deadlines are not near, so no value and no proof of freshness depends on them.
 - A version between the check of a file and the store, during a start. No row from a disk is served or fed until another node has compared it, so that can cost a refusal, and no wrong answer: see [bug 67](bug-67-flipped-version-and-election.md).
-- A ping's number while its frame is in a buffer. That can make a mark look newer by as long as the ping and its echo were under way.
+- A ping's number while its frame is in a buffer. That can make a mark look newer by as long as the ping and its echo were under way, and is [an open bug](bug-flipped-ping.md).
