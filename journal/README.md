@@ -239,8 +239,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
-- [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
-- [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
+- [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
+- [A bit that flips in an acknowledgement, or in an import's memory, is not noticed](bug-flips-in-a-client.md) (open)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
@@ -248,10 +248,11 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
-- [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
+- [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
+- [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
@@ -261,6 +262,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
 - [A drop that the origin had lost was undone in silence](bug-lost-drop-passed-over.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
+- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
@@ -270,11 +272,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
+- [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
-- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
 - [The rows of a damaged member's log can be removed beside two restored members](bug-orphan-with-unnamed-terms.md) (open)
-- [A bit that flips in an acknowledgement, or in an import's memory, is not noticed](bug-flips-in-a-client.md) (open)
-- [A ping that flips on its way can make a mark look newer](bug-flipped-ping.md) (open)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)

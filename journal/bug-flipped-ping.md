@@ -1,14 +1,15 @@
-# A ping that flips on its way can make a mark look newer
+# A ping that flipped on its way made a mark look newer
 
-**Open.**
-
-**How it showed.** A bit flips in a ping or its echo while the frame is in a buffer, outside TLS. Marks then look newer by up to as long as the two were under way, and a host can serve past the bound by that much.
+**How it showed.** A bit flipped in a ping or its echo while the frame was in a buffer, outside TLS. Marks then looked newer by up to as long as the two were under way, and a host could serve past the bound by that much.
 
 **Found by.** The author of [the other checks](bug-flips-that-nothing-checks.md).
 
-**Cause.** Any echo of a time that has passed is believed.
+**Cause.** Any echo of a time that had passed was believed.
 
-**Tried.** Peers only echo the number, so its sender can give it a parity and check that. Rounding pings down to an odd parity moved the times in the scenarios.
-Adding a lowest bit in `PingAt` passes the test and the feeding packages. It changes the sizes of frames, and has not been through all of the simulation, so it is not in yet.
+**Fix.** Each ping has a parity bit, and an echo without it ends the connection. Peers only echo the number, so this works with an earlier release.
 
-**Test.** `TestAPingThatFlipsOnItsWayDatesNothing`, which is expected to fail.
+**Test.** `TestAPingThatFlipsOnItsWayDatesNothing`.
+
+**Cost.** One bit in each ping and echo.
+
+**Tried first.** Rounding pings down to an odd parity cost nothing, but moved the times in the scenarios.

@@ -50,7 +50,10 @@ The version that an entry says the receiver holds needs no check: it only goes i
 A repaired feed loses its bases, whose memory comes back only when the copy is closed. These times were not measured.
 A Python `Batch` whose arrays are edited after it was made is now refused.
 
-## An import's files
+## Pings on their way, and an import's files
+
+A ping that flipped in a buffer, there or back, made marks look newer by up to as long as it was under way. Each ping now has a parity bit, and an echo without it ends the connection.
+Peers only echo the number, so this works with an earlier release. It costs one bit: `TestAPingThatFlipsOnItsWayDatesNothing`. Rounding pings down to an odd parity cost nothing, but moved the times in the scenarios.
 
 An import checked its files, and later read them again unchecked. Each chunk is now held to a hash of its first read, which costs one hash for each read: `TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck`.
 
@@ -60,4 +63,3 @@ An import checked its files, and later read them again unchecked. Each chunk is 
 - A row before a publisher has summed it, and an answer after a client has checked it. No check can cover those: a flip before the first sum leaves the very state that a caller who gave the other value would, and one after the last check is in the caller's own result.
 - A publish's importances. They only order rows whose deadlines are not near, so no value and no proof of freshness depends on them.
 - A version between the check of a file and the store, during a start. No row from a disk is served or fed until another node has compared it, so that can cost a refusal, and no wrong answer: see [bug 67](bug-67-flipped-version-and-election.md).
-- A ping's number while its frame is in a buffer. That can make a mark look newer by as long as the ping and its echo were under way, and is [an open bug](bug-flipped-ping.md).

@@ -14,6 +14,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -152,7 +153,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if err := c.decodeFrame(encoded, &frame); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
 	}
-	if max(frame.Echo, frame.Backing.GetPing()) > c.PingAt(now) {
+	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", c.options.Name)
 	}
 	c.heard.Store(int64(now))
@@ -200,14 +201,21 @@ func isBulk(message *wire.Message) bool {
 	return false
 }
 
-// PingAt returns the ping that stands for a time.
+// PingAt returns the ping that stands for a time. Its lowest bit makes the number
+// of ones odd, so a bit that flips anywhere on its way there and back shows in the echo.
 func (c *Conn) PingAt(now time.Duration) uint64 {
-	return uint64(max(0, now-c.opened)/time.Microsecond) + 1
+	micros := uint64(max(0, now-c.opened) / time.Microsecond)
+	return micros<<1 | uint64(1-bits.OnesCount64(micros)%2)
+}
+
+// mayHaveSent reports whether a ping that comes back is one of this end's, or none.
+func (c *Conn) mayHaveSent(now time.Duration, ping uint64) bool {
+	return ping == 0 || ping <= c.PingAt(now) && bits.OnesCount64(ping)%2 == 1
 }
 
 // SentAt is the inverse of PingAt.
 func (c *Conn) SentAt(ping uint64) time.Duration {
-	return c.opened + time.Duration(ping-1)*time.Microsecond
+	return c.opened + time.Duration(ping>>1)*time.Microsecond
 }
 
 // Post sends a message ahead of all rows.

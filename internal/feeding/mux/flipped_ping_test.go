@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Marks look the newer, the later their ping left and the earlier it arrived.
@@ -29,9 +28,6 @@ func TestAFlippedPingMakesNoMarkLookNewer(t *testing.T) {
 
 // The echo comes an hour late, so most of the flipped ones are of times that have passed.
 func TestAPingThatFlipsOnItsWayDatesNothing(t *testing.T) {
-	if knownbug.StillFails(t, "the error is <nil>") {
-		return
-	}
 	for bit := range 64 {
 		asker, _ := open(0)
 		ping := asker.PingAt(time.Second)

@@ -93,7 +93,7 @@ func (Claim_Kind) EnumDescriptor() ([]byte, []int) {
 
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Microseconds since the connection opened, on the sender's clock. Never zero.
+	// A time on the sender's clock, which only the sender can read. Never zero.
 	Ping uint64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The last ping received. The ages in this frame count back from its arrival.
 	Echo uint64 `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`
