@@ -243,6 +243,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A bit that flips in an acknowledgement, or in an import's memory, is not noticed](bug-flips-in-a-client.md) (open)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
+- [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)

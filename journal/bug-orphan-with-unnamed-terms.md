@@ -10,6 +10,6 @@ The node takes the group to have its log, and removes [the rows that it set asid
 **Cause.** The ids of the log's terms were in the checkpoint, so terms are compared by number and era.
 
 **Not built.** Keeping such a folder always would leave the operator rows to choose from after the fault of one disk, which `TestTheRowsOfAnOrphanedLogGoOnceTheGroupHasThatLog` forbids.
-Writing the present term's id at the start of each file of the log would settle it, and changes the log's format.
+The log [now records those ids](bug-guessed-folder-outlived-an-override.md), so this is left only where that record is missing: the log was last trimmed by an earlier release or by a start on a nearly full disk, or is damaged too.
 
 **Test.** `TestAnOrphanWithUnnamedTermsIsNotCoveredByAnotherHistory`, which is expected to fail.

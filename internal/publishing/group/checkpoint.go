@@ -106,6 +106,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 	for _, g := range n.groups {
 		if m := g.member; m != nil {
 			needed = min(needed, m.storage.compact(m.saved, keep))
+			m.queueTerms()
 		}
 	}
 	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
@@ -239,5 +240,5 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	}
 	// The log stops short of a committed entry or contradicts it, so none of it is of use.
 	m.storage, m.last, m.pending = &storage{node: m.node, base: saved.At}, saved.At, nil
-	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Roster: saved.Roster})}
+	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Roster: saved.Roster, Runs: m.outline.excerpt(m.saved).Runs})}
 }

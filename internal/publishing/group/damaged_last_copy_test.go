@@ -107,3 +107,49 @@ func TestTheRowsOfAnOrphanedLogGoOnceTheGroupHasThatLog(t *testing.T) {
 		}
 	}
 }
+
+// The member that an override goes on from has all of the damaged one's log, and newer values of its rows. If the folder
+// stayed, the operator would be told to import it over those. The term's first entry has long been trimmed, or was never there.
+func TestTheRowsOfAnOrphanedLogGoIfAnOverrideKeptThatLog(t *testing.T) {
+	for _, fromSnapshot := range []bool{false, true} {
+		w := newWorld(*from, 3, 1)
+		w.checkpointBytes = 4 << 10
+		if fromSnapshot {
+			w.checkpointBytes = 1 << 20
+		}
+		r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+		w.rescues = r
+		if err := w.play(func() {
+			for _, m := range w.machines {
+				m.start()
+			}
+			r.publish()
+			w.run(30 * time.Second)
+			emptied, damaged := w.machines[1], w.machines[2]
+			if fromSnapshot {
+				damaged.swapDisk(disk.NewMemory())
+				r.awaitWhole()
+				w.run(2 * time.Second)
+			}
+			damaged.keepDown()
+			w.run(5 * time.Second)
+			w.calm = true
+			w.run(time.Second)
+
+			folder := damaged.folder.Clone()
+			folder.FlipBit("group-0", 100)
+			emptied.swapDisk(disk.NewMemory())
+			damaged.swapDisk(folder.Clone())
+			if !r.recover() || w.counts["overridden by an operator"] == 0 || len(r.provenances) != 1 {
+				w.violate("the story did not unfold")
+			}
+			for _, from := range r.provenances {
+				if !from.Guessed() || !damaged.process.node.Covers(0, from.Orphan) {
+					w.violate("the group has every entry, and yet does not cover %s", from.Orphan)
+				}
+			}
+		}); err != nil {
+			t.Errorf("from a snapshot %v: %v", fromSnapshot, err)
+		}
+	}
+}

@@ -63,6 +63,8 @@ type bootstrap struct {
 	ID     uint64
 	Base   position
 	Roster roster
+	// Runs are the last terms up to Base, for when the checkpoint cannot tell them; see orphan.go.
+	Runs []termRun `json:",omitempty"`
 }
 
 func (g *group) name() string { return g.node.options.Name }
@@ -84,8 +86,9 @@ func (g *group) tick(now time.Duration) {
 }
 
 // recover loads the checkpoint, and then joins it to the log. damagedLog says that the folder has one that was set aside.
-func (g *group) recover(stored *wal.Group, damagedLog bool) {
+func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 	var c bootstrap
+	stored := log[g.number]
 	if stored != nil {
 		if err := json.Unmarshal(stored.Bootstrap, &c); err != nil {
 			g.node.fail(fmt.Errorf("group %d: the log's bootstrap: %w", g.number, err))
@@ -119,15 +122,15 @@ func (g *group) recover(stored *wal.Group, damagedLog bool) {
 			g.onMachine(func(time.Duration) { g.machine.Drop() }, nil) // it may have loaded a part
 		case c.ID == 0:
 		case errors.Is(failure, disk.ErrDamaged):
-			g.giveUpWithLog(failure.Error(), g.orphanOf(stored, saved, g.node.log.Read, true), false)
+			g.giveUpWithLog(failure.Error(), g.orphanOf(log, saved, g.node.log.Read, true), false)
 		default:
-			g.resume(c, stored, saved)
+			g.resume(c, log, saved)
 		}
 	})
 }
 
-func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
-	loaded := saved.Member == c.ID
+func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
+	stored, loaded := log[g.number], saved.Member == c.ID
 	if !loaded {
 		saved = imageHeader{Roster: c.Roster}
 		if c.Base == founding {
@@ -149,7 +152,7 @@ func (g *group) resume(c bootstrap, stored *wal.Group, saved imageHeader) {
 		if loaded {
 			why = "its checkpoint is older than its log needs"
 		}
-		g.giveUpWithLog(why, g.orphanOf(stored, saved, g.node.log.Read, true), loaded)
+		g.giveUpWithLog(why, g.orphanOf(log, saved, g.node.log.Read, true), loaded)
 		return
 	}
 	g.node.rounds.grow(s.entries)

@@ -66,7 +66,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
-		g.recover(contents.Groups[number], contents.SetAside)
+		g.recover(contents.Groups, contents.SetAside)
 	}
 	return n, nil
 }

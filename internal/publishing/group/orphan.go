@@ -43,11 +43,38 @@ type orphanLog struct {
 	commit, era uint64
 }
 
+// A term is known by its first entry, which is soon trimmed. So before each trim the log is given, for each member, a bootstrap
+// as of its checkpoint. A group's own would drop its entries, so this one goes under the group's number plus trimmedGroups.
+// The log repeats it in every segment. An earlier release takes it for that of a group that it does not have.
+const trimmedGroups = 1 << 30
+
+// bootstrapAtCheckpoint describes a log that would start from the member's checkpoint.
+func (m *member) bootstrapAtCheckpoint() bootstrap {
+	runs := m.outline.upTo(m.saved).excerpt(m.saved).Runs
+	return bootstrap{ID: m.id, Base: position{runs[len(runs)-1].Number, m.saved}, Roster: m.roster, Runs: runs}
+}
+
+// queueTerms has the next frame record the terms of the entries that the member's checkpoint lets go.
+func (m *member) queueTerms() {
+	if m.saved > founding.Index {
+		w := &wal.Write{Group: trimmedGroups + m.number, Bootstrap: toJSON(m.bootstrapAtCheckpoint())}
+		m.node.queued = append(m.node.queued, queuedWrite{w, func(time.Duration, []wal.Entry) {}})
+	}
+}
+
 // orphanOf is for the log of a member that was stored. saved is as much of the checkpoint's header as could be read.
-func (g *group) orphanOf(stored *wal.Group, saved imageHeader, read func(wal.Entry) ([]byte, error), whole bool) orphanLog {
-	var first bootstrap
+func (g *group) orphanOf(groups map[int]*wal.Group, saved imageHeader, read func(wal.Entry) ([]byte, error), whole bool) orphanLog {
+	var first, later bootstrap
+	stored := groups[g.number]
 	_ = json.Unmarshal(stored.Bootstrap, &first) // a damaged log may have lost it
-	log := orphanLog{entries: stored.Entries, read: read, whole: whole, known: outlineAt(first.Base), commit: stored.State.Commit, era: first.Roster.Era}
+	if trimmed := groups[trimmedGroups+g.number]; trimmed != nil && json.Unmarshal(trimmed.Bootstrap, &later) == nil &&
+		later.ID == first.ID && later.Base.Index > first.Base.Index {
+		first = later
+	}
+	log := orphanLog{
+		entries: stored.Entries, read: read, whole: whole, known: imageHeader{At: first.Base, Runs: first.Runs}.outline(),
+		commit: max(stored.State.Commit, first.Base.Index), era: first.Roster.Era,
+	}
 	if saved.Member == first.ID && saved.At.Index > 0 {
 		log.known, log.commit, log.era = saved.outline(), max(log.commit, saved.At.Index), max(log.era, saved.Roster.Era)
 	}
@@ -108,7 +135,7 @@ func (g *group) setDamagedLogAside(now time.Duration, saved imageHeader, loaded 
 	if loaded {
 		stored.Entries = slices.DeleteFunc(stored.Entries, func(e wal.Entry) bool { return e.Index <= saved.At.Index })
 	}
-	return g.setOrphanAside(now, g.orphanOf(stored, saved, remains.Read, false))
+	return g.setOrphanAside(now, g.orphanOf(remains.Groups, saved, remains.Read, false))
 }
 
 // giveUp is for a member that cannot be made from its files. It gives that up once work has set aside what they hold. Until
@@ -161,7 +188,8 @@ func (n *Node) Covers(group int, terms []byte) bool {
 	if m == nil || !m.admitted || json.Unmarshal(terms, &orphan) != nil || orphan.Log == nil || len(orphan.Log.Runs) == 0 {
 		return false
 	}
-	// If the ids of its terms were lost with the checkpoint, their numbers must do. But an override uses those again.
+	// If the ids of its terms were lost with the checkpoint, and the log has no record of them, their numbers must do.
+	// But an override uses those again.
 	first := orphan.Log.Runs[0]
 	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed
 	return (named || orphan.Era == m.roster.Era) && m.outline.upTo(min(m.hard.Commit, m.outline.Last)).covers(orphan.Log)

@@ -17,7 +17,7 @@ func TestAnOrphanWithUnnamedTermsIsNotCoveredByAnotherHistory(t *testing.T) {
 	}
 	stored := &wal.Group{State: wal.State{Commit: 100}, Entries: []wal.Entry{{Term: 5, Index: 100, Type: raftpb.EntryNormal, Length: 4}}}
 	g := &group{}
-	orphan, err := g.orphanOf(stored, imageHeader{}, func(wal.Entry) ([]byte, error) { return []byte("lost"), nil }, true).orphan(func([]byte) bool { return false })
+	orphan, err := g.orphanOf(map[int]*wal.Group{g.number: stored}, imageHeader{}, func(wal.Entry) ([]byte, error) { return []byte("lost"), nil }, true).orphan(func([]byte) bool { return false })
 	if err != nil {
 		t.Fatal(err)
 	}
