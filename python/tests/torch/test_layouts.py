@@ -19,7 +19,7 @@ FORMATS = ["fp32", "fp16", "bf16", "int8"]
 @pytest.fixture(scope="module")
 def cluster():
     names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "masked", "live", "beside"]
-    names += ["undescribed_mirror", "undescribed_import"]
+    names += ["undescribed_mirror", "undescribed_import", "overwritten", "lagging"]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
         yield cluster
@@ -166,3 +166,41 @@ def test_a_tower_is_restored_beside_the_live_one_with_its_layouts(publisher, run
     renames = [f"--rename=live.{layer}=beside.{layer}" for layer in (0, LAYOUT_ID)]
     assert not run("import", tmp_path / "saved", "--table=beside", *renames)
     assert is_listed(publisher, "beside", tower)
+
+
+class OtherLayoutError(Exception):
+    """Only this counts as the expected failure."""
+
+
+def expect_not_to_load(reader, table, module, other):
+    try:
+        freshet.torch.load_dense(reader, table, module)
+    except (FreshetError, ValueError):
+        return
+    if torch.equal(module.weight.ravel(), other.weight.ravel()):
+        raise OtherLayoutError
+
+
+@pytest.mark.xfail(strict=True, raises=OtherLayoutError, reason="journal/bug-plain-weights-under-a-layout.md")
+def test_load_dense_takes_no_earlier_releases_import_for_the_listed_layout(publisher, reader, eventually):
+    other = matrix(8, 4)
+    mirror(publisher, "overwritten", matrix(4, 8))
+    eventually(lambda: reader.lookup("overwritten", [LAYOUT_ID]).found[0])
+    weights = other.weight.detach().ravel()
+    publisher.publish("overwritten", [0], weights)  # as an earlier release's import
+    eventually(lambda: np.array_equal(reader.lookup("overwritten", [0]).weights().ravel(), weights))
+    expect_not_to_load(reader, "overwritten", matrix(4, 8), other)
+
+
+@pytest.mark.xfail(strict=True, raises=OtherLayoutError, reason="journal/bug-plain-weights-under-a-layout.md")
+def test_a_new_layout_vouches_for_no_older_weights_that_a_host_has(publisher, reader, eventually, monkeypatch):
+    """The host's answer for row 0 is kept, in place of a slow link on which the list overtakes the weights."""
+    older, newer, lookup = matrix(8, 4), matrix(4, 8), reader.lookup
+    publisher.publish("lagging", [0], older.weight.detach().ravel())
+    eventually(lambda: lookup("lagging", [0]).found[0])
+    kept = lookup("lagging", [0])
+    publisher.publish("lagging", [0], newer.weight.detach().ravel())
+    mirror(publisher, "lagging", newer)
+    eventually(lambda: lookup("lagging", [LAYOUT_ID]).found[0])
+    monkeypatch.setattr(reader, "lookup", lambda table, ids: kept if list(ids) == [0] else lookup(table, ids))
+    expect_not_to_load(reader, "lagging", matrix(4, 8), older)

@@ -25,7 +25,8 @@ QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "normed", "at_exit")]
+    names = ("tower", "normed", "at_exit", "normed_at_the_end")
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, {"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
         yield cluster
 
@@ -500,4 +501,90 @@ def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them
         let_a_round_pass(mirror)
         users.weight[0, 4:] = 1
     if {0, 1} in seen:
+        raise HalfAnEditError
+
+
+class LeftOutError(Exception):
+    """Only this counts as the expected failure."""
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOutError, reason="journal/bug-last-changes-left-out.md")
+def test_a_close_after_ctrl_c_publishes_batch_norms_statistics_or_raises(publisher):
+    norm = nn.BatchNorm1d(2, momentum=1)
+    mirror, seen = attach(publisher, [], {"normed_at_the_end": norm}, **QUICKLY)
+    mirror.flush()
+    try:
+        raise KeyboardInterrupt
+    except KeyboardInterrupt:
+        norm(torch.full((2, 2), 7.0))
+        try:
+            mirror.close()
+        except FreshetError:
+            return
+    if not any(7 in weights for weights in seen):
+        raise LeftOutError
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOutError, reason="journal/bug-last-changes-left-out.md")
+def test_sys_exit_publishes_an_edit_of_some_parameters_or_raises(publisher):
+    tower = Tower()
+    often, _ = optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+    try:
+        with mirror:
+            backward(tower)
+            often.step()
+            nn.init.constant_(tower.vector, 7)
+            sys.exit(0)
+    except FreshetError:
+        return
+    except SystemExit:
+        if {1, 7} not in seen:
+            raise LeftOutError from None
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
+def test_a_mark_between_two_optimizers_publishes_no_half_update(publisher):
+    tower = Tower()
+    first, second = optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        backward(tower)
+        first.step()
+        mirror.mark("tower")
+        let_a_round_pass(mirror)
+        second.step()
+    if {0, 1} in seen:
+        raise HalfAnEditError
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
+def test_sys_exit_after_clipping_between_two_optimizers_publishes_no_half_update(publisher):
+    tower = Tower()
+    first, _ = optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+    with contextlib.suppress(SystemExit, FreshetError), mirror:
+        backward(tower)
+        first.step()
+        with torch.no_grad():
+            for weight in tower.parameters():
+                weight.clamp_(-9, 9)
+        sys.exit(0)
+    if {0, 1} in seen:
+        raise HalfAnEditError
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
+def test_a_tower_is_not_published_between_two_optimizers_with_the_same_parameters(publisher):
+    tower = Tower()
+    optimizers = [optim.SGD(tower.parameters(), lr=0.5) for _ in range(2)]
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        backward(tower)
+        for optimizer in optimizers:
+            optimizer.step()
+            let_a_round_pass(mirror)
+    if {0.5} in seen:
         raise HalfAnEditError
