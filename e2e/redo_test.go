@@ -21,8 +21,12 @@ func TestARegionThatIsKilledComesBackFromItsRelaysLogs(t *testing.T) {
 	trainer, relays, host := newTrainer(c.publisher("trainer")), c.Relays["europe"], c.Hosts[0]
 	c.must(trainer.step(c.ctx))
 	c.awaitEqual(trainer)
-	c.stopAll(relays...) // so that each has checkpoints
-	c.startAll(relays...)
+	// So that each has checkpoints. They go in turn, since a host saves its rows if both may be on backups.
+	for _, relay := range relays {
+		c.stopAll(relay)
+		c.startAll(relay)
+		c.awaitReadyz(relay)
+	}
 	c.publishBulk(trainer)
 	for _, relay := range relays {
 		c.await(func() error { return c.checkFolder(relay, trainer.model()) })

@@ -94,3 +94,9 @@ These plant what they did, and four name another test. `disk-syncs-only-replacem
 | `older-row-overwrites` | The same. | `TestARowThatArrivesLateReplacesNoNewerOne`, which is new |
 | `lookup-clock-lags` | The Go client refuses an answer that has expired, and the test took that for the host's refusal. | The same test, which now tells them apart |
 | `relay-always-ready` | The test's relays serve, and so give their lookups' verdict. | `TestADedicatedRelayIsNotReadyOnceTheBoundHasPassed`, which is new |
+
+## After the second check
+
+`TestARegionThatIsKilledComesBackFromItsRelaysLogs` restarted both relays at once, only to give each its checkpoints, and later required that the host had written nothing.
+A host now [saves its rows](bug-said-to-hold-before-it-saved.md) if both its relays may be on backups and no mark has come for 3 s, so the test failed whenever their start was slow.
+It now restarts them in turn. Its assertions are the same, and it still kills the whole region at once.
