@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,10 @@ const forgetAfter = time.Minute
 // refusalRest is how long a relay that has placed the reader in another site is left alone.
 // Each try crosses a link, and no budget counts it.
 const refusalRest = time.Minute
+
+// hostsAsked is how many hosts a reader asks for the region's relays, each time that no relay answers.
+// hintsOfAHost is how many of the relays that one names are tried. One is enough, for it lists the others.
+const hostsAsked, hintsOfAHost = 2, 4
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
@@ -68,6 +73,9 @@ type discovery struct {
 	servers map[string]*server          // by address
 	// refused is when each relay placed the reader in another site, unless it has answered since.
 	refused map[string]time.Time
+	// failed says that the last refresh did, and hints is the addresses among relays that only a host has named since.
+	failed bool
+	hints  []string
 	// refreshed is when relays last answered, and resumed when they first did after a long gap.
 	refreshed, resumed time.Time
 }
@@ -84,7 +92,76 @@ func (d *discovery) addRelay(address string) error {
 }
 
 // refresh asks every relay for the hosts that it feeds, so that it depends on no one of them.
+// After a failure it first asks hosts where the relays are: all that it knew may have been replaced.
 func (d *discovery) refresh(ctx context.Context) (*routes, error) {
+	if d.failed && !d.isRefusedByAll() {
+		d.takeHints(ctx)
+	}
+	view, err := d.refreshFromRelays(ctx)
+	if d.failed = err != nil; !d.failed {
+		d.hints = nil // each is listed by a relay now, or was forgotten
+	}
+	return view, err
+}
+
+// isRefusedByAll reports whether every relay has placed the reader in another site. A call to a host would then cross a link.
+func (d *discovery) isRefusedByAll() bool {
+	for address := range d.relays {
+		if d.refused[address].IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+// takeHints replaces the hints with those of a few hosts. Any host can make one up, so a hint only says where to ask:
+// what answers there must prove to be a relay of the reader's region and cluster, like any other.
+func (d *discovery) takeHints(ctx context.Context) {
+	var hosts []*server
+	for _, server := range d.servers {
+		if !server.isRelay.Load() {
+			hosts = append(hosts, server)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	defer cancel()
+	hosts = someOf(hosts, hostsAsked)
+	named := make([][]*freshetv1.Node, len(hosts))
+	var asking sync.WaitGroup
+	for i, host := range hosts {
+		asking.Go(func() {
+			description, _ := describeNodes(ctx, host.connection)
+			named[i] = description.GetRelays()
+		})
+	}
+	asking.Wait()
+
+	var wanted []string
+	for _, relays := range named {
+		relays = slices.DeleteFunc(relays, func(relay *freshetv1.Node) bool {
+			return d.relays[relay.Address] != nil && !slices.Contains(d.hints, relay.Address)
+		})
+		for _, relay := range someOf(relays, hintsOfAHost) {
+			wanted = append(wanted, relay.Address)
+		}
+	}
+	for _, address := range d.hints {
+		if connection := d.relays[address]; connection != nil && !slices.Contains(wanted, address) {
+			connection.Close()
+			delete(d.relays, address)
+			delete(d.refused, address)
+		}
+	}
+	d.hints = slices.DeleteFunc(wanted, func(address string) bool { return d.addRelay(address) != nil })
+}
+
+// someOf shuffles all, and returns at most so many of them.
+func someOf[T any](all []T, most int) []T {
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:min(most, len(all))]
+}
+
+func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	descriptions, err := d.ask(ctx)
 	if len(descriptions) == 0 {
 		return nil, fmt.Errorf("no relay answered: %w", err)

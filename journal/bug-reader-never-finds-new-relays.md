@@ -1,13 +1,15 @@
-# A running reader never learns of new relays if all the old ones are gone
+# A running reader never learned of new relays if all the old ones were gone
 
-**Open.** It returns an error, and nothing wrong.
-
-**How it shows.** Both relays of a region with one shard vanish, and are replaced at new addresses. A running Go `Reader` keeps the hosts that it knew. When its plain host restarted, it failed rows that a new relay was serving.
+**How it showed.** Both relays of a region with one shard vanished, and were replaced at new addresses. A running `Reader` kept the hosts that it knew. When its plain host restarted, it failed rows that a new relay was serving. It returned errors, and nothing wrong.
 
 **Found by** the audit, in `replace-all` with seed 731036.
 
-**Cause.** A reader asks only the relays that it has heard of. Its hosts know the new ones, but are never asked.
+**Cause.** A reader asked only the relays that it had heard of. Its hosts knew the new ones, but were never asked.
 
-**Test.** `TestAReaderFindsNewRelaysThroughAHostOnceAllTheOldAreGone` is expected to fail.
+**Fix.** After a refresh has failed, both clients ask two plain hosts, drawn at random, for the region's relays, and also try up to four that each names.
+Any host can make such a hint up. So it only says where to ask: what answers must prove to be a relay of the reader's region and cluster. Each round of hints replaces the last, so they do not pile up.
 
-**What is left to try.** When no relay answers, ask a host for the region's relays, in both clients. No fix has been tried. Until then, make new readers after such a replacement.
+**Tests.** `TestAReaderFindsNewRelaysThroughAHostOnceAllTheOldAreGone`, `TestAHostsHintsAreFewAndMoveAReaderToNoOtherRegion`, and `python/tests/client/test_replaced_relays.py`.
+
+**Cost.** While no relay answers, each refresh makes two more calls, and takes up to 3 s longer if those hosts are silent too.
+A reader that knew no plain host has nobody left to ask, and must be given a new relay's address.

@@ -1,7 +1,10 @@
 """Learns a region's hosts from its relays."""
 
+import contextlib
+import random
 import time
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +22,13 @@ _FORGET_AFTER = 60.0
 _LINGER = 3.0
 #: How long a relay that has placed the reader in another site is left alone. No budget counts a try.
 _REFUSAL_REST = 60.0
+#: How many hosts are asked for the region's relays, each time that no relay answers.
+_HOSTS_ASKED = 2
+_HOST_PATIENCE = 1.0
+#: How many of the relays that one host names are tried. One is enough, for it lists the others.
+_HINTS_OF_A_HOST = 4
+
+_T = TypeVar("_T")
 
 
 @dataclass(eq=False)
@@ -61,6 +71,8 @@ class Discovery:
         self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
         self._given = frozenset(relays)
         self._refused: dict[str, float] = {}  # when each relay last placed the reader in another site
+        self._failed = False  # whether the last refresh did
+        self._hints: set[str] = set()  # the addresses among the relays that only a host has named since
         self._hosts: dict[str, Host] = {}
 
     def close(self) -> None:
@@ -68,13 +80,40 @@ class Discovery:
             node.close()
 
     def refresh(self, timeout: float) -> Routes:
-        """Asks every relay for the hosts that it feeds, so that it depends on no one of them."""
+        """Asks every relay for the hosts that it feeds, so that it depends on no one of them.
+
+        After a failure it first asks hosts where the relays are: all that it knew may have been replaced.
+        """
+        if self._failed:
+            with contextlib.suppress(FreshetError):
+                self._take_hints()
+        self._failed = True
+        routes = self._refresh_from_relays(timeout)
+        self._failed, self._hints = False, set()  # Each hint is listed by a relay now, or was forgotten.
+        return routes
+
+    def _take_hints(self) -> None:
+        """Any host can make up a hint, so it only says where to ask. What answers must prove to be a relay."""
+        hosts = [host.node for host in self._hosts.values() if not host.is_relay]
+        if not hosts or self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
+            return
+        known, wanted = self._relays.keys() - self._hints, set()
+        for description in describe(_some_of(hosts, _HOSTS_ASKED), _HOST_PATIENCE, linger=_HOST_PATIENCE):
+            wanted.update(_some_of(list({relay.address for relay in description.relays} - known), _HINTS_OF_A_HOST))
+        for address in (self._hints - wanted) & self._relays.keys():
+            self._relays.pop(address).close()
+            self._refused.pop(address, None)
+        self._hints = wanted
+        for address in wanted - self._relays.keys():
+            self._relays[address] = Node(address, "relay", self._current, self._pin)
+
+    def _refresh_from_relays(self, timeout: float) -> Routes:
         self._renew()
         known = len(self._relays)
         descriptions = self._ask(timeout)
         if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
             self._pin.id = cluster
-            return self.refresh(timeout)  # Relays of other clusters now refuse to answer.
+            return self._refresh_from_relays(timeout)  # Relays of other clusters now refuse to answer.
         first = descriptions[0]
         for description in descriptions:
             if (description.site, description.fingerprint) != (self._pin.region or first.site, first.fingerprint):
@@ -85,7 +124,7 @@ class Discovery:
         if not self._pin.region and first.site:
             self._pin.region = first.site
             self._redial()
-            return self.refresh(timeout)  # Certificates of other regions are now refused.
+            return self._refresh_from_relays(timeout)  # Certificates of other regions are now refused.
         tables: dict[str, Table] = {}
         now = time.monotonic()
         if now - self._refreshed > _FORGET_AFTER / 2:  # A relay that returns answers before its hosts have found it.
@@ -95,7 +134,7 @@ class Discovery:
             tables |= tables_of(description)  # a new table may not have reached every relay
             self._learn(description, now)
         if len(self._relays) > known:
-            return self.refresh(timeout)
+            return self._refresh_from_relays(timeout)
         self._forget_removed_relays(descriptions)
         ready = {host.address for description in descriptions for host in description.hosts if host.ready}
         for address, host in list(self._hosts.items()):
@@ -172,6 +211,11 @@ class Discovery:
         distinct: dict[tuple[Host, ...], int] = {}
         places = [distinct.setdefault(tuple(hosts), len(distinct)) for hosts in holders]
         return Routes(tables, list(distinct), np.array(places, np.uint16))
+
+
+def _some_of(items: list[_T], most: int) -> list[_T]:
+    """Leaves the program's own seeded draws as they are."""
+    return random.SystemRandom().sample(items, min(most, len(items)))
 
 
 def _vouched_cluster(relays: list[DescribeResponse]) -> str:

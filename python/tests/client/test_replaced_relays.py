@@ -1,0 +1,54 @@
+"""All the relays that a reader knew are replaced at other addresses."""
+
+import contextlib
+
+import pytest
+
+import freshet.discovery
+from freshet.credentials import Credentials
+from freshet.discovery import Discovery
+from freshet.errors import FreshetError
+from freshet.v1.directory_pb2 import DescribeResponse
+
+OLD, HOST, NEW = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"
+
+
+@pytest.fixture
+def answers(monkeypatch):
+    """What each address that is up says of itself."""
+    answers = {OLD: DescribeResponse(site="europe", partitions=1, hosts=[{"address": HOST, "shard_count": 1}])}
+
+    def describe(nodes, *_, **__):
+        if found := [answers[node.address] for node in nodes if node.address in answers]:
+            return found
+        raise FreshetError("no node answers")
+
+    monkeypatch.setattr(freshet.discovery, "describe", describe)
+    return answers
+
+
+def test_a_reader_finds_new_relays_through_a_host_once_all_the_old_are_gone(answers):
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        discovery.refresh(1)
+        del answers[OLD]
+        answers[HOST] = DescribeResponse(relays=[{"address": NEW}])
+        answers[NEW] = DescribeResponse(
+            site="europe", partitions=1, relays=[{"address": NEW}], hosts=[{"address": NEW, "shard_count": 1}]
+        )
+        with pytest.raises(FreshetError):
+            discovery.refresh(1)
+        assert NEW in {host.node.address for host in discovery.refresh(1).hosts()}
+
+
+def test_a_hosts_hints_are_few_and_are_forgotten(answers):
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        discovery.refresh(1)
+        relay = answers.pop(OLD)
+        answers[HOST] = DescribeResponse(relays=[{"address": f"127.0.0.1:{port}"} for port in range(10, 100)])
+        for _ in range(10):
+            with pytest.raises(FreshetError):
+                discovery.refresh(1)
+            assert len(discovery._relays) <= 5
+        answers[OLD] = relay
+        discovery.refresh(1)
+        assert list(discovery._relays) == [OLD]
