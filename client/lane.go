@@ -30,6 +30,7 @@ const (
 var (
 	errOutOfStep = status.Error(codes.Unavailable, "the origin's answer is not to the oldest request on the stream")
 	errRestart   = status.Error(codes.Unavailable, "the origin refused an earlier request on the stream")
+	errGarbled   = status.Error(codes.Unavailable, "the origin's answer was damaged on its way")
 )
 
 // part is the rows of a batch that go to one group in one request.
@@ -265,6 +266,9 @@ func (l *lane) stamp(p *part) *freshetv1.Stamp {
 // receive takes one answer, and gives it to the oldest part if it is that part's.
 func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) error {
 	answer, err := stream.Recv()
+	if err == nil && !batch.AcknowledgementIntact(answer) {
+		return errGarbled
+	}
 	sequence := answer.GetSequence()
 	if err != nil {
 		err = retryIfBroken(err)

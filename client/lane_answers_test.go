@@ -16,7 +16,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
-	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 // faultyOrigin leads group 0, and gives each request the version 100 + its sequence.
@@ -26,7 +26,7 @@ type faultyOrigin struct {
 	loseLast  bool   // nor is its third and last
 	breakWith error  // ends the first stream
 	refuse    uint64 // a sequence that is always refused
-	flip      uint64 // bits of each version that flip on the way back
+	flip      uint64 // bits of each version that flip on the way back, on the first stream
 	streams   atomic.Int32
 }
 
@@ -53,7 +53,14 @@ func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToG
 			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(sequence, 10)))
 			return status.Error(codes.InvalidArgument, "refused")
 		default:
-			if err := stream.Send(&freshetv1.PublishToGroupResponse{Version: (100 + sequence) ^ o.flip, Sequence: sequence}); err != nil {
+			answer := &freshetv1.PublishToGroupResponse{Version: 100 + sequence, Sequence: sequence}
+			if o.flip != 0 { // otherwise it is of an earlier release
+				answer.Checksum = batch.AcknowledgementChecksum(answer)
+			}
+			if first {
+				answer.Version ^= o.flip
+			}
+			if err := stream.Send(answer); err != nil {
 				return err
 			}
 		}
@@ -109,11 +116,9 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 }
 
 func TestAVersionThatFlipsInAnAcknowledgementIsNoticed(t *testing.T) {
-	if knownbug.StillFails(t, "was acknowledged at version") {
-		return
-	}
-	p := sendThree(t, &faultyOrigin{flip: 1 << 20})[0]
-	if answer, err := p.wait(); err == nil && answer.Version != 100+p.sequence {
-		t.Errorf("part %d was acknowledged at version %d", p.sequence, answer.Version)
+	for _, p := range sendThree(t, &faultyOrigin{flip: 1 << 20}) {
+		if answer, err := p.wait(); answer.GetVersion() != 100+p.sequence {
+			t.Errorf("part %d was acknowledged at version %d (%v)", p.sequence, answer.GetVersion(), err)
+		}
 	}
 }

@@ -77,8 +77,14 @@ func (p *Publisher) Round(ctx context.Context, b Batch) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	b.Weights, b.Values, b.RoundedTo = nil, checked.Values, &used
-	return b, nil
+	rounded := b
+	rounded.Weights, rounded.Values, rounded.RoundedTo = nil, checked.Values, &used
+	if b.sum != 0 {
+		if rounded = rounded.Summed(); !checked.AsRounded() || b.sum != b.checksum() {
+			return Batch{}, errOwnCopyDamaged
+		}
+	}
+	return rounded, nil
 }
 
 // prepare returns b rounded and checked, and the grid that it is on.

@@ -49,6 +49,20 @@ type Batch struct {
 	// The gain was not measured. It is off by default because auto must count ordinary training. Turn it on for any load that is not
 	// training. See journal/steering-the-grid.md.
 	Bulk bool
+
+	// sum is from Summed, or zero.
+	sum uint64
+}
+
+// Summed returns b under a checksum of its table, ids, Values and deletes, for a batch that waits before it is
+// submitted. Submit makes its own checksums, and then refuses the batch if any of those has changed.
+func (b Batch) Summed() Batch {
+	b.sum = b.checksum()
+	return b
+}
+
+func (b Batch) checksum() uint64 {
+	return batch.Batch{IDs: b.IDs, Values: b.Values, Deletes: b.Deletes}.ToRows(b.Table).Checksum
 }
 
 // Publisher is a trainer's connection to the origin. It is safe for concurrent use.
@@ -122,7 +136,7 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 			return nil, errOwnCopyDamaged
 		}
 	}
-	if !whole.AsRounded() {
+	if !whole.AsRounded() || b.sum != 0 && b.sum != b.checksum() {
 		return nil, errOwnCopyDamaged
 	}
 	for i, piece := range pieces {

@@ -13,6 +13,7 @@ import (
 
 // Rescue offers salvaged rows to the origin, which publishes those that are newer than its own.
 // The rows may be of any groups: the request's own is ignored. It is safe to repeat.
+// If the request has a checksum, each part is held to it before it is sent.
 func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
 	table, err := o.table(ctx, request.Table)
 	if err != nil {
@@ -37,6 +38,9 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		}
 		some.Checksum = batch.RescueChecksum(some)
 		if !part.Matches(rows) || !slices.EqualFunc(some.Versions, part.Rows, func(version uint64, i int) bool { return version == request.Versions[i] }) {
+			return nil, errOwnCopyDamaged
+		}
+		if !batch.RescueIntact(request) {
 			return nil, errOwnCopyDamaged
 		}
 		counts, err := leader.Ask(ctx, o.leaders, part.Group, freshetv1.TableServiceClient.Rescue, some)

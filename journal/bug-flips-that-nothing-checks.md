@@ -57,9 +57,11 @@ Peers only echo the number, so this works with an earlier release. It costs one 
 
 An import checked its files, and later read them again unchecked. Each chunk is now held to a hash of its first read, which costs one hash for each read: `TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck`.
 
+Acknowledgements, and what an import holds in memory, [came later](bug-flips-in-a-client.md).
+
 ## What is still under no checksum
 
-- The versions with which a publish is acknowledged, and the rows of `freshet import` while they are in its memory. That is [an open bug](bug-flips-in-a-client.md).
+- A version while the leader applies its entry, before it is summed for the acknowledgement. And an import's own counts, options and list of tensors.
 - A row before a publisher has summed it, and an answer after a client has checked it. No check can cover those: a flip before the first sum leaves the very state that a caller who gave the other value would, and one after the last check is in the caller's own result.
 - A publish's importances. They only order rows whose deadlines are not near, so no value and no proof of freshness depends on them.
 - A version between the check of a file and the store, during a start. No row from a disk is served or fed until another node has compared it, so that can cost a refusal, and no wrong answer: see [bug 67](bug-67-flipped-version-and-election.md).

@@ -100,3 +100,10 @@ These plant what they did, and four name another test. `disk-syncs-only-replacem
 `TestARegionThatIsKilledComesBackFromItsRelaysLogs` restarted both relays at once, only to give each its checkpoints, and later required that the host had written nothing.
 A host now [saves its rows](bug-said-to-hold-before-it-saved.md) if both its relays may be on backups and no mark has come for 3 s, so the test failed whenever their start was slow.
 It now restarts them in turn. Its assertions are the same, and it still kills the whole region at once.
+
+## Acknowledgements and imports
+
+Not yet checked by anyone but their author.
+
+- `TestAVersionThatFlipsInAnAcknowledgementIsNoticed`: its stand-in for the origin now gives a checksum, as a node does, and flips versions only on its first stream. The test took any error for a pass. It now requires the right version for every part.
+- `TestAnImportPublishesNoRowThatFlippedInItsMemory` ignores a new second result of `differing`.

@@ -344,7 +344,9 @@ type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A version for each of ids, then for each of deletes. A row that was left
 	// unchanged (see PublishToGroupResponse) has the version that it had before.
-	Versions      []uint64 `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions []uint64 `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// The XXH3 of versions, as little-endian words. A node of an earlier release leaves it 0.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *PublishResponse) GetVersions() []uint64 {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *PublishResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type PublishToGroupRequest struct {
@@ -492,7 +501,10 @@ type PublishToGroupResponse struct {
 	// The request's stamp.sequence. A node of an earlier release leaves it 0.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The leader's clock as it answered. A node of an earlier release gives none, and ignores expires.
-	Now           *ClockReading `protobuf:"bytes,5,opt,name=now,proto3" json:"now,omitempty"`
+	Now *ClockReading `protobuf:"bytes,5,opt,name=now,proto3" json:"now,omitempty"`
+	// Take the XXH3 of these little-endian words: version, sequence, each of unchanged and each of unchanged_versions. Add now.clock
+	// and now.milliseconds, modulo 2^64. If that differs, send the request again. A node of an earlier release leaves it 0.
+	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +572,13 @@ func (x *PublishToGroupResponse) GetNow() *ClockReading {
 		return x.Now
 	}
 	return nil
+}
+
+func (x *PublishToGroupResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // ClockReading is a time on the monotonic clock of one origin process.
@@ -897,22 +916,24 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\"_\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"-\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"I\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x06R\bversions\"\xdf\x01\n" +
+	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xdf\x01\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
 	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x17\n" +
-	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\xc7\x01\n" +
+	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\xe3\x01\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
 	"\x12unchanged_versions\x18\x03 \x03(\x06R\x11unchangedVersions\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12*\n" +
-	"\x03now\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"H\n" +
+	"\x03now\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"H\n" +
 	"\fClockReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\x04R\fmilliseconds\"-\n" +

@@ -24,7 +24,7 @@ const SequenceTrailer = "freshet-sequence"
 
 // Publish sends one request to its group's leader, and returns its answer. Rows without a
 // stamp are not sent again once they may have been taken: the repeat could land over a newer value.
-func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (answer *freshetv1.PublishToGroupResponse, err error) {
+func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (acknowledgement *freshetv1.PublishToGroupResponse, err error) {
 	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
 	var unknown error
 	request.PassOn = true
@@ -36,7 +36,10 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
 			return err
 		}
-		answer, err = stream.Recv()
+		acknowledgement, err = stream.Recv()
+		if err == nil && !batch.AcknowledgementIntact(acknowledgement) {
+			acknowledgement, err = nil, answer.ErrDamaged
+		}
 		if !repeatable && Transient(err) && status.Code(err) != codes.ResourceExhausted {
 			unknown = status.Errorf(codes.Unavailable, "group %d may or may not have published the rows (%s): "+
 				"give publishes a stamp, so that they can be retried", request.Group, status.Convert(err).Message())
@@ -44,7 +47,7 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 		}
 		return err
 	})
-	return answer, cmp.Or(err, unknown)
+	return acknowledgement, cmp.Or(err, unknown)
 }
 
 // NewEpoch returns an epoch above all earlier ones. It is a version of group 0, so no two callers

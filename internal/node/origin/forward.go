@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
@@ -49,28 +53,47 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 
 	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 	defer cancel()
-	versions := make([]uint64, whole.Len())
 	var calls errgroup.Group
 	parts := whole.Split(o.shape, batch.MaxRows) // one part a group, since all carry the same sequence
 	rows, intact := sumParts(request.Rows, whole, parts)
 	if !intact {
 		return nil, asStatus(batch.ErrDamaged)
 	}
+	answers := make([]*freshetv1.PublishToGroupResponse, len(parts))
 	for i, part := range parts {
-		calls.Go(func() error {
-			answer, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
+		calls.Go(func() (err error) {
+			answers[i], err = o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
 				Group: uint32(part.Group), Rows: rows[i], Stamp: request.Stamp,
 			})
-			if err != nil {
-				return err
-			}
-			return part.PlaceVersions(versions, answer)
+			return err
 		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, asStatus(err)
 	}
-	return &freshetv1.PublishResponse{Versions: versions}, nil
+	return joinAnswers(whole, parts, answers)
+}
+
+// joinAnswers puts the parts' versions together, and sums them. Only then does it hold them to the answers' own checksums.
+func joinAnswers(whole batch.Batch, parts []batch.Part, answers []*freshetv1.PublishToGroupResponse) (*freshetv1.PublishResponse, error) {
+	join := func() ([]uint64, error) {
+		versions := make([]uint64, whole.Len())
+		for i, part := range parts {
+			if err := part.PlaceVersions(versions, answers[i]); err != nil {
+				return nil, status.Error(codes.Unavailable, err.Error())
+			}
+		}
+		return versions, nil
+	}
+	versions, err := join()
+	if err != nil {
+		return nil, err
+	}
+	joined := &freshetv1.PublishResponse{Versions: versions, Checksum: batch.VersionsChecksum(versions)}
+	if again, err := join(); err != nil || !slices.Equal(again, versions) {
+		return nil, answer.ErrDamaged
+	}
+	return joined, nil
 }
 
 // sumParts gives each part a checksum of its own, and only then checks the one that the whole came with.

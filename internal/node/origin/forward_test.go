@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -63,5 +64,50 @@ func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
 	defer origin.Close()
 	if got, err := origin.Read(t.Context(), "items", newer.IDs); err != nil || got[0].Value[0] != 1 {
 		t.Errorf("a repeat of the older value overwrote the newer one (%v)", err)
+	}
+}
+
+func TestBothKindsOfAcknowledgementHaveAChecksum(t *testing.T) {
+	_, address := startOrigin(t)
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	service, some := freshetv1.NewPublishServiceClient(connection), items(1, 20)
+	whole, err := service.Publish(t.Context(), &freshetv1.PublishRequest{Rows: &freshetv1.Rows{Table: some.Table, Ids: some.IDs, Values: some.Values}})
+	if err != nil || whole.Checksum != batch.VersionsChecksum(whole.Versions) {
+		t.Errorf("Publish answered %v, %v", whole, err)
+	}
+	leaders := leader.NewFinder([]string{address}, func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	})
+	defer leaders.Close()
+	part, err := leaders.Publish(t.Context(), &freshetv1.PublishToGroupRequest{})
+	if err != nil || part.Checksum != batch.AcknowledgementChecksum(part) {
+		t.Errorf("PublishToGroup answered %v, %v", part, err)
+	}
+}
+
+func TestRowsThatChangeAfterTheyWereSummedAreNotSent(t *testing.T) {
+	publisher, address := startOrigin(t)
+	origin, err := client.DialOrigin(t.Context(), []string{address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer origin.Close()
+	summed := items(1, 1).Summed()
+	rescue := &freshetv1.RescueRequest{Table: summed.Table, Ids: summed.IDs, Values: summed.Values, Versions: []uint64{1}}
+	rescue.Checksum = batch.RescueChecksum(rescue)
+	summed.Values[0] ^= 1
+	if _, err := publisher.Publish(t.Context(), summed); err == nil {
+		t.Error("a damaged batch was published")
+	}
+	if _, err := origin.Rescue(t.Context(), rescue); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("a damaged rescue ended with %v", err)
+	}
+	summed.Values[0] ^= 1
+	if _, err := publisher.Publish(t.Context(), summed); err != nil {
+		t.Error(err)
 	}
 }

@@ -31,10 +31,11 @@ type outcome struct {
 	err     error
 }
 
-// published is the outcome of a publish, and which of its rows it left as they were.
+// published is the outcome of a publish.
 type published struct {
-	outcome
-	unchanged ledger.Unchanged
+	// answer is under its checksum, and lacks only the time. It is nil after an error.
+	answer *freshetv1.PublishToGroupResponse
+	err    error
 	// sequence is that of the request's stamp, by which the client knows what is being answered.
 	sequence uint64
 }
@@ -70,10 +71,9 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 			}
 			return err
 		}
-		answer := &freshetv1.PublishToGroupResponse{
-			Version: result.version, Unchanged: result.unchanged.Positions, UnchangedVersions: result.unchanged.Versions,
-			Sequence: result.sequence, Now: readingAt(clock.Now()),
-		}
+		answer := result.answer
+		answer.Now = readingAt(clock.Now())
+		answer.Checksum += answer.Now.Clock + answer.Now.Milliseconds
 		if err := stream.Send(answer); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 			err = o.takeRequest(ctx, request, result)
 		}
 		if err != nil {
-			result <- published{outcome: outcome{err: err}, sequence: request.GetStamp().GetSequence()}
+			result <- published{err: err, sequence: request.GetStamp().GetSequence()}
 			return
 		}
 	}
@@ -125,13 +125,17 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	defer o.rescuing[request.Group].RUnlock()
 	sequence := request.Stamp.GetSequence()
 	return o.proposeBefore(ctx, request.Expires, int(request.Group), entry, func(version uint64, err error) {
-		answer := published{outcome: outcome{version, err}, sequence: sequence}
+		done := published{err: err, sequence: sequence}
 		if err == nil {
-			answer.unchanged = o.ledgers[request.Group].Unchanged()
+			unchanged := o.ledgers[request.Group].Unchanged()
+			done.answer = &freshetv1.PublishToGroupResponse{
+				Version: version, Unchanged: unchanged.Positions, UnchangedVersions: unchanged.Versions, Sequence: sequence,
+			}
+			done.answer.Checksum = batch.AcknowledgementChecksum(done.answer)
 			o.metrics.rows.Add(float64(rows))
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
 		}
-		result <- answer
+		result <- done
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -95,19 +94,4 @@ func (b Batch) ToRows(table string) *freshetv1.Rows {
 	rows := &freshetv1.Rows{Table: table, Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk}
 	rows.Checksum = checksum(rows)
 	return rows
-}
-
-// PlaceVersions copies the versions in a leader's answer to p into those of the whole batch.
-func (p Part) PlaceVersions(versions []uint64, answer *freshetv1.PublishToGroupResponse) error {
-	isNoWrite := func(position uint32) bool { return uint64(position) >= uint64(len(p.IDs)) }
-	if len(answer.Unchanged) != len(answer.UnchangedVersions) || slices.ContainsFunc(answer.Unchanged, isNoWrite) {
-		return errors.New("the origin's answer does not fit the rows that were sent")
-	}
-	for _, place := range p.Rows {
-		versions[place] = answer.Version
-	}
-	for i, position := range answer.Unchanged {
-		versions[p.Rows[position]] = answer.UnchangedVersions[i]
-	}
-	return nil
 }

@@ -1,11 +1,14 @@
 package snapshot
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -79,6 +82,26 @@ type fileRows struct {
 	IDs []uint64
 	// Values has the rows in the table's format, and stored as the file has them. They may be one slice.
 	Values, stored []byte
+	// versions are those of a salvage's rows.
+	versions []uint64
+	// sum is the checksum as they were read. Nothing changes them afterwards.
+	sum uint64
+}
+
+func (r fileRows) checksum() uint64 {
+	sum := xxh3.New()
+	_ = binary.Write(sum, binary.LittleEndian, r.IDs)
+	_, _ = sum.Write(r.stored)
+	_ = binary.Write(sum, binary.LittleEndian, r.versions)
+	return sum.Sum64()
+}
+
+// check fails unless the rows are as they were read. Call it once whatever was made of them has a checksum of its own.
+func (r fileRows) check() error {
+	if !bytes.Equal(r.Values, r.onGrid(client.Grid{})) || r.checksum() != r.sum {
+		return errRotted
+	}
+	return nil
 }
 
 // read returns the rows, if they can be published.
@@ -97,6 +120,7 @@ func (c chunk) read() (rows fileRows, err error) {
 	if err != nil {
 		return rows, err
 	}
+	rows.sum = rows.checksum()
 	rows.Values = rows.onGrid(client.Grid{})
 	err = weight.Check(row.Format(c.table.Format), c.table.Dimension, rows.Values)
 	if bad, ok := errors.AsType[*weight.NotFiniteError](err); ok {

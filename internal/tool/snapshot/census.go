@@ -31,6 +31,8 @@ type census struct {
 type entry struct {
 	held    []byte
 	written []extent
+	// total is the sum of its keys, which shows a flipped bit in any one.
+	total uint64
 }
 
 type extent struct{ offset, bytes int64 }
@@ -53,6 +55,7 @@ func (c *census) add(table client.Table, ids []uint64) error {
 	for _, id := range ids {
 		e := &entries[partition.Of(keys.Key(id), c.partitions)]
 		e.held = binary.LittleEndian.AppendUint64(e.held, id)
+		e.total += uint64(keys.Key(id))
 	}
 	c.held += len(ids)
 	if c.held < c.limit {
@@ -67,7 +70,7 @@ func (c *census) add(table client.Table, ids []uint64) error {
 			if _, err := c.file.Write(e.held); err != nil {
 				return fmt.Errorf("%w: an import needs 8 bytes for each row there: set TMPDIR to a folder with room", err)
 			}
-			entries[i] = entry{written: append(e.written, extent{c.size, int64(len(e.held))})}
+			entries[i] = entry{total: e.total, written: append(e.written, extent{c.size, int64(len(e.held))})}
 			c.size += int64(len(e.held))
 		}
 	}
@@ -94,4 +97,19 @@ func (c *census) keys(s slice) (keys []uint64, err error) {
 	}
 	slices.Sort(keys)
 	return keys, err
+}
+
+// total returns what a slice's keys must add up to, modulo 2^64. No add may follow.
+func (c *census) total(s slice) uint64 {
+	if c.entries[s.table] == nil {
+		return 0
+	}
+	return c.entries[s.table][s.partition].total
+}
+
+func total(keys []uint64) (sum uint64) {
+	for _, key := range keys {
+		sum += key
+	}
+	return sum
 }

@@ -3,13 +3,11 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
@@ -29,14 +27,14 @@ type contents struct {
 	sums sync.Map
 }
 
-var errRotted = errors.New("its rows are not those that were checked, so its disk or this machine's memory is faulty")
+var (
+	errRotted  = errors.New("its rows are not those that were checked, so its disk or this machine's memory is faulty")
+	errFlipped = errors.New("a list of ids was damaged, so this machine's memory or its temporary folder is faulty")
+)
 
 // holdToFirstRead ties the rows that are published to those that were checked, which may have been hours before.
 func (c *contents) holdToFirstRead(rows fileRows) error {
-	sum := xxh3.New()
-	_ = binary.Write(sum, binary.LittleEndian, rows.IDs)
-	_, _ = sum.Write(rows.stored)
-	if first, _ := c.sums.LoadOrStore(rows.chunk, sum.Sum64()); first != sum.Sum64() {
+	if first, _ := c.sums.LoadOrStore(rows.chunk, rows.sum); first != rows.sum {
 		return errRotted
 	}
 	return nil
@@ -116,6 +114,9 @@ func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening fu
 		for _, part := range inTurns(sources) {
 			run(part.source, func() error {
 				rows, err := part.read()
+				if err == nil && c.salvage != nil {
+					rows, err = rows.withVersions()
+				}
 				if err == nil {
 					err = c.holdToFirstRead(rows)
 				}
@@ -149,7 +150,7 @@ func inTurns(sources []*source) (all []chunk) {
 func (c *contents) check(ctx context.Context, ids *census, progress *Progress) error {
 	progress.begin("checking the files")
 	if err := c.eachChunk(ctx, progress, (*source).verify, func(_ context.Context, rows fileRows) error {
-		return ids.add(rows.table, rows.IDs)
+		return cmp.Or(ids.add(rows.table, rows.IDs), rows.check())
 	}); err != nil {
 		return err
 	}

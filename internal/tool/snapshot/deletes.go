@@ -17,6 +17,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -26,6 +28,15 @@ type Deletes struct {
 	// Forgotten is a version after which every delete left a tombstone. A row that is older, and that the copies lack, was deleted.
 	Forgotten  uint64
 	Tombstones []Tombstone
+}
+
+// total shows a flipped bit anywhere in d.
+func (d Deletes) total() uint64 {
+	sum := d.Forgotten
+	for _, tombstone := range d.Tombstones {
+		sum += tombstone.ID + tombstone.Version
+	}
+	return sum
 }
 
 // Tombstone says that a row did not exist at a version.
@@ -95,20 +106,22 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 		if err != nil {
 			return err
 		}
+		asRead := deletes.total()
+		intact := func() bool { return deletes.total() == asRead }
 		defer m.Progress.add(1/float64(len(files.tables)*partitions), len(deletes.Tombstones), 16*len(deletes.Tombstones))
 		for some := range slices.Chunk(deletes.Tombstones, chunkRows) {
-			counts, err := m.offerDeletes(ctx, files.salvage, s, some, false)
+			counts, err := m.offerDeletes(ctx, files.salvage, s, some, false, intact)
 			if err != nil {
 				return err
 			}
 			m.count(s.table, func(o *Outcome) { o.DoubtfulDeletes += int(counts.Doubtful) })
 		}
-		return m.offerAbsences(ctx, files.salvage, s, deletes)
+		return m.offerAbsences(ctx, files.salvage, s, deletes, intact)
 	})
 }
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
-func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes) error {
+func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, deletesIntact func() bool) error {
 	if deletes.Forgotten == 0 || m.newRescue(salvage, s).Highest == 0 {
 		return nil // nothing is forgotten, or the origin's versions say nothing of what the copies had
 	}
@@ -116,9 +129,10 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 	if err != nil {
 		return err
 	}
-	table := idOf(s.table)
+	table, knownTotal := idOf(s.table), m.ids.total(s)
 	for _, tombstone := range deletes.Tombstones {
 		known = append(known, uint64(table.Key(tombstone.ID)))
+		knownTotal += uint64(table.Key(tombstone.ID))
 	}
 	slices.Sort(known)
 	request := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true, ForRescue: true}
@@ -127,14 +141,18 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 		if err != nil {
 			return err
 		}
-		var absent []Tombstone
-		for _, id := range page.Ids {
-			if _, found := slices.BinarySearch(known, uint64(table.Key(id))); !found {
-				absent = append(absent, Tombstone{id, deletes.Forgotten})
+		pick := func() (absent []Tombstone) {
+			for _, id := range page.Ids {
+				if _, found := slices.BinarySearch(known, uint64(table.Key(id))); !found {
+					absent = append(absent, Tombstone{id, deletes.Forgotten})
+				}
 			}
+			return absent
 		}
-		if len(absent) > 0 {
-			counts, err := m.offerDeletes(ctx, salvage, s, absent, true)
+		if absent := pick(); len(absent) > 0 {
+			counts, err := m.offerDeletes(ctx, salvage, s, absent, true, func() bool {
+				return slices.Equal(absent, pick()) && total(known) == knownTotal && deletesIntact() && answer.CheckList(request, page) == nil
+			})
 			if err != nil {
 				return err
 			}
@@ -147,12 +165,17 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 }
 
 // offerDeletes offers tombstones, or rows that are only absent. Those stay if they are in doubt, whatever the operator says.
-func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool) (*freshetv1.RescueResponse, error) {
+// Once the request has its checksum, intact is asked whether the deletes are still what they should be.
+func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool, intact func() bool) (*freshetv1.RescueResponse, error) {
 	request := m.newRescue(salvage, s)
 	request.Absent, request.TakeDoubtful = absent, m.TakeDoubtful && !absent
 	request.DryRun = request.DryRun || !m.Redelete
 	for _, deleted := range deletes {
 		request.Deletes, request.Versions = append(request.Deletes, deleted.ID), append(request.Versions, deleted.Version)
+	}
+	request.Checksum = batch.RescueChecksum(request)
+	if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: deletes}).total() || !intact() {
+		return nil, errFlipped
 	}
 	counts, err := patiently(ctx, m.Origin.Rescue, request)
 	m.count(s.table, func(o *Outcome) { o.Deleted += int(counts.GetDeleted()) })

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // checkedExport has one row of zeros.
@@ -41,12 +40,9 @@ func TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck(t *testing.T) {
 
 // The bit flips while the import asks the origin for its own rows.
 func TestAnImportPublishesNoRowThatFlippedInItsMemory(t *testing.T) {
-	if knownbug.StillFails(t, "would be published") {
-		return
-	}
 	_ = checkedExport(t).eachChunk(t.Context(), &Progress{}, func(*source) error { return nil }, func(_ context.Context, rows fileRows) error {
 		rows.Values[0] ^= 1
-		if batch := rows.differing(make([]client.PublishedRow, 1), client.Grid{}); len(batch.Values) > 0 && batch.Values[0] != 0 {
+		if batch, _ := rows.differing(make([]client.PublishedRow, 1), client.Grid{}); len(batch.Values) > 0 && batch.Values[0] != 0 {
 			t.Errorf("%v would be published", batch.Values)
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
 // Others says what becomes of a table's rows that the files do not have.
@@ -152,7 +153,11 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	if err != nil {
 		return err
 	}
-	differing, added := rows.differing(live, grid), 0
+	differing, err := rows.differing(live, grid)
+	if err != nil {
+		return err
+	}
+	added := 0
 	for _, published := range live {
 		if published.Value == nil {
 			added++
@@ -175,13 +180,20 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 			break
 		}
 		m.Progress.add(share*span(request.From, page.Next), len(page.Ids), 8*len(page.Ids))
-		others := slices.DeleteFunc(page.Ids, func(id uint64) bool {
-			_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
-			return ours || s.table.Dimension == 0 && id == layoutsID
-		})
-		if deleting {
+		pick := func() []uint64 {
+			return slices.DeleteFunc(slices.Clone(page.Ids), func(id uint64) bool {
+				_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
+				return ours || s.table.Dimension == 0 && id == layoutsID
+			})
+		}
+		others := pick()
+		if deleting && len(others) > 0 {
+			deletes := client.Batch{Table: s.table.Name, Deletes: others, Bulk: true}.Summed()
+			if !slices.Equal(others, pick()) || total(keys) != m.ids.total(s) || answer.CheckList(request, page) != nil {
+				return errFlipped
+			}
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
-			err = m.publish(ctx, client.Batch{Table: s.table.Name, Deletes: others, Bulk: true})
+			err = m.publish(ctx, deletes)
 		} else {
 			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
 		}

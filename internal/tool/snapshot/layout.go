@@ -155,7 +155,7 @@ func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tabl
 		if len(after) > len(before) {
 			lists = append(lists, client.Batch{
 				Table: table.Name, IDs: []uint64{layoutsID}, Values: encodeLayouts(table.Format, after), RoundedTo: &client.Grid{}, Bulk: true,
-			})
+			}.Summed())
 		}
 	}
 	return lists, nil
@@ -176,7 +176,10 @@ func (m *importer) checkUndescribed(ctx context.Context, table client.Table, hel
 			return err
 		}
 		grid, err := m.gridFor(ctx, rows.chunk)
-		if err != nil || len(rows.differing(held, grid).IDs) == 0 {
+		if err != nil {
+			return err
+		}
+		if differing, err := rows.differing(held, grid); err != nil || len(differing.IDs) == 0 {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/larkfeed/freshet/client"
 )
@@ -37,8 +38,18 @@ func (r fileRows) onGrid(grid client.Grid) []byte {
 	return values
 }
 
-// differing returns the rows that must be published to make the live ones those of the file.
-func (r fileRows) differing(live []client.PublishedRow, grid client.Grid) client.Batch {
+// differing returns the rows that must be published to make the live ones those of the file, under a checksum.
+// Once it has made that, it picks them a second time, from rows that are still as they were read.
+func (r fileRows) differing(live []client.PublishedRow, grid client.Grid) (client.Batch, error) {
+	differing := r.pick(live, grid).Summed()
+	again := r.pick(live, grid)
+	if !slices.Equal(differing.IDs, again.IDs) || !bytes.Equal(differing.Values, again.Values) || r.check() != nil {
+		return client.Batch{}, errRotted
+	}
+	return differing, nil
+}
+
+func (r fileRows) pick(live []client.PublishedRow, grid client.Grid) client.Batch {
 	rounded := r.Values
 	if grid.Step != 0 {
 		rounded = r.onGrid(grid)
@@ -47,8 +58,7 @@ func (r fileRows) differing(live []client.PublishedRow, grid client.Grid) client
 	// were. Rounding them would cost the links the whole table, and make no row better.
 	isSnapshot := r.source.header.Metadata[pieceKey] != ""
 
-	// The rows that differ are moved to the front, over those already passed.
-	differing := client.Batch{Table: r.table.Name, IDs: r.IDs[:0], Values: rounded[:0], RoundedTo: &grid, Bulk: true}
+	differing := client.Batch{Table: r.table.Name, RoundedTo: &grid, Bulk: true}
 	width := len(rounded) / len(r.IDs)
 	for i, id := range r.IDs {
 		value, unrounded := rounded[i*width:][:width], r.Values[i*width:][:width]

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
@@ -101,12 +102,12 @@ func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest
 
 // rescueChunk has the origin take those rows of a salvage that are newer than its own.
 func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileRows) error {
-	versions, err := rows.readVersions()
-	if err != nil {
+	request := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition})
+	request.Ids, request.Versions, request.Values = rows.IDs, rows.versions, rows.Values
+	request.Checksum = batch.RescueChecksum(request)
+	if err := rows.check(); err != nil {
 		return err
 	}
-	request := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition})
-	request.Ids, request.Versions, request.Values = rows.IDs, versions, rows.Values
 	counts, err := patiently(ctx, m.Origin.Rescue, request)
 	if err != nil {
 		return err
@@ -123,6 +124,16 @@ func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileR
 		return ctx.Err()
 	}
 	return nil
+}
+
+// withVersions adds the versions of a salvage's rows, under the rows' checksum.
+func (r fileRows) withVersions() (whole fileRows, err error) {
+	whole = r
+	if whole.versions, err = r.readVersions(); err != nil {
+		return whole, err
+	}
+	whole.sum = whole.checksum()
+	return whole, r.check()
 }
 
 // readVersions returns the version of each row.

@@ -1,4 +1,4 @@
-"""Checks answers against their checksums, as lookup.proto defines them. One of an earlier release has none."""
+"""Checks answers against their checksums, as the .proto files define them. One of an earlier release has none."""
 
 import numpy as np
 import xxhash
@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Ids
 from freshet.v1.lookup_pb2 import LookupResponse
-from freshet.v1.publish_pb2 import ReadRequest, ReadResponse
+from freshet.v1.publish_pb2 import PublishToGroupResponse, ReadRequest, ReadResponse
 
 
 def lookup_intact(
@@ -34,6 +34,14 @@ def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:
     sizes = [1 + len(value) if value else 0 for value in answer.values]
     heads = np.array([request.ids, answer.versions, sizes], "<u8").T
     return answer.checksum == _checksum(request.table, heads.tobytes(), b"".join(answer.values))
+
+
+def acknowledgement_intact(answer: PublishToGroupResponse) -> bool:
+    if not answer.checksum:
+        return True
+    words = np.array([answer.version, answer.sequence, *answer.unchanged, *answer.unchanged_versions], "<u8")
+    checksum = xxhash.xxh3_64_intdigest(words.tobytes()) + answer.now.clock + answer.now.milliseconds
+    return answer.checksum == checksum % 2**64
 
 
 def _checksum(table: str, heads: bytes, values: bytes | memoryview, *more: int) -> int:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 import grpc
 
+from freshet.answers import acknowledgement_intact
 from freshet.batch import intact, set_sequence, stamp_intact
 from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.interrupts import Condition
@@ -226,7 +227,7 @@ class Lane:
             return
         with self._leaders.while_leading(self._group, leader, answers, self._stalled):
             for answer in answers:
-                if not self._acknowledge(answer):
+                if not acknowledgement_intact(answer) or not self._acknowledge(answer):
                     return
 
     def _stalled(self) -> bool:

@@ -11,7 +11,7 @@ import grpc
 import numpy as np
 from numpy.typing import NDArray
 
-from freshet.answers import read_intact
+from freshet.answers import acknowledgement_intact, read_intact
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
@@ -59,6 +59,8 @@ class Receipt:
             versions[rows] = answer.version
             if answer.unchanged:
                 versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
+            if not acknowledgement_intact(answer):  # It passed as it arrived, but may have waited long since.
+                raise FreshetError("the versions of published rows were damaged in memory: publish them again")
         return versions
 
 

@@ -3,11 +3,13 @@
 import contextlib
 import itertools
 import math
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
+import xxhash
 
 import freshet.lane
 from freshet.credentials import Credentials
@@ -17,7 +19,7 @@ from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 
 
 @contextlib.contextmanager
-def lane_to_origin(lost, refused=None):
+def lane_to_origin(lost, refused=None, flip=0):
     """The origin gives each request the version 100 + its sequence. It loses one answer of the first stream."""
     streams = itertools.count()
 
@@ -33,7 +35,11 @@ def lane_to_origin(lost, refused=None):
             if sequence == refused:
                 context.set_trailing_metadata([("freshet-sequence", str(sequence))])
                 context.abort(grpc.StatusCode.INVALID_ARGUMENT, "refused")
-            if not (first and sequence == lost):
+            if flip:
+                checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", 100 + sequence, sequence))
+                version = (100 + sequence) ^ (flip if first else 0)
+                yield PublishToGroupResponse(version=version, sequence=sequence, checksum=checksum).SerializeToString()
+            elif not (first and sequence == lost):
                 yield PublishToGroupResponse(version=100 + sequence, sequence=sequence).SerializeToString()
 
     methods = {
@@ -62,3 +68,11 @@ def test_each_part_gets_its_own_answer(monkeypatch, lost, refused):
                 assert "refused" in str(part.answer.exception(30))
             else:
                 assert part.answer.result(30).version == 100 + part.sequence
+
+
+def test_a_version_that_flips_in_an_acknowledgement_is_noticed():
+    parts = [Part(PublishToGroupRequest(rows=Rows(table="users")), 0, math.inf) for _ in range(3)]
+    with lane_to_origin(None, flip=1 << 20) as lane:
+        for part in parts:
+            lane.push(part)
+        assert [part.answer.result(30).version for part in parts] == [101, 102, 103]

@@ -58,10 +58,12 @@ class PublishRequest(_message.Message):
     def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ...) -> None: ...
 
 class PublishResponse(_message.Message):
-    __slots__ = ("versions",)
+    __slots__ = ("versions", "checksum")
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, versions: _Optional[_Iterable[int]] = ...) -> None: ...
+    checksum: int
+    def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
     __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on")
@@ -80,18 +82,20 @@ class PublishToGroupRequest(_message.Message):
     def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
-    __slots__ = ("version", "unchanged", "unchanged_versions", "sequence", "now")
+    __slots__ = ("version", "unchanged", "unchanged_versions", "sequence", "now", "checksum")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     version: int
     unchanged: _containers.RepeatedScalarFieldContainer[int]
     unchanged_versions: _containers.RepeatedScalarFieldContainer[int]
     sequence: int
     now: ClockReading
-    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
+    checksum: int
+    def __init__(self, version: _Optional[int] = ..., unchanged: _Optional[_Iterable[int]] = ..., unchanged_versions: _Optional[_Iterable[int]] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class ClockReading(_message.Message):
     __slots__ = ("clock", "milliseconds")
