@@ -16,4 +16,4 @@ It then routes as in a cut, and tries again after three targets. It does so only
 **Cost.** Each new try holds the partition up for that long again. A sound relay that is that slow to say anything loses the partition for three targets.
 
 **Limits.** The rule is off while the relay cannot see a sibling, since a sender then rightly refuses one of the two.
-A thief that feeds a little [is not caught by it](bug-a-trickle-from-a-stolen-relay.md). Rows and marks are not signed, so that thief could as well lie to the region.
+A comparison that does not end counts too, but a thief that feeds a little [is not caught](bug-a-trickle-from-a-stolen-relay.md). Rows and marks are not signed, so that thief could as well lie to the region.

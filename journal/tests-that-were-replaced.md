@@ -107,3 +107,10 @@ Not yet checked by anyone but their author.
 
 - `TestAVersionThatFlipsInAnAcknowledgementIsNoticed`: its stand-in for the origin now gives a checksum, as a node does, and flips versions only on its first stream. The test took any error for a pass. It now requires the right version for every part.
 - `TestAnImportPublishesNoRowThatFlippedInItsMemory` ignores a new second result of `differing`.
+
+## The trickle
+
+Not yet checked by anyone but their author.
+
+- `TestAStolenRelayCannotHoldALinkedRegionWithATrickle`: its case of endless digests passes now, and is `TestARelayThatComparesWithoutEndIsPassedOver`. It has a new case, of a false frontier.
+  Its helper measures from the older of the frontier and a row, where it used only the frontier.

@@ -21,19 +21,26 @@ func TestARelayWhoseFrontierStandsStillIsPassedOver(t *testing.T) {
 	})
 }
 
+func TestARelayThatComparesWithoutEndIsPassedOver(t *testing.T) {
+	followThief(t, func(uint64) *wire.Message {
+		return &wire.Message{Body: &wire.Message_Digests{Digests: &wire.Digests{Table: uint64(items)}}}
+	})
+}
+
 func TestAStolenRelayCannotHoldALinkedRegionWithATrickle(t *testing.T) {
 	if knownbug.StillFails(t, "(?s)the relay fell .* behind.*the relay fell .* behind") {
 		return
 	}
-	t.Run("it compares without end", func(t *testing.T) {
-		followThief(t, func(uint64) *wire.Message {
-			return &wire.Message{Body: &wire.Message_Digests{Digests: &wire.Digests{Table: uint64(items)}}}
-		})
-	})
 	t.Run("it says that nothing is being published", func(t *testing.T) {
 		followThief(t, func(from uint64) *wire.Message {
 			idle := &wire.Progress{From: from, Drained: true, MarkVersions: []int64{0}, MarkAgesMs: []uint64{0}}
 			return &wire.Message{Body: &wire.Message_Progress{Progress: idle}}
+		})
+	})
+	t.Run("it says that the frontier has moved", func(t *testing.T) {
+		followThief(t, func(from uint64) *wire.Message {
+			busy := &wire.Progress{From: from, Advance: 1, Drained: true, MarkVersions: []int64{1}, MarkAgesMs: []uint64{0}}
+			return &wire.Message{Body: &wire.Message_Progress{Progress: busy}}
 		})
 	})
 }
@@ -67,14 +74,18 @@ func followThief(t *testing.T, trickle func(from uint64) *wire.Message) {
 				said.Messages = append(said.Messages, &wire.Message{Session: session, Body: &wire.Message_Start{Start: &wire.Start{}}})
 			}
 		}
-		said.Messages = append(said.Messages, &wire.Message{Session: session, Body: trickle(from).Body})
+		next := trickle(from)
+		from += next.GetProgress().GetAdvance()
+		said.Messages = append(said.Messages, &wire.Message{Session: session, Body: next.Body})
 		if receiveFrame(thief, p.now, said) != nil || receiveFrame(sibling, p.now, &wire.Frame{Ping: second + 1}) != nil {
 			t.Fatal("the relay hung up")
 		}
 		version := row.Version(second + 2)
 		p.publish(version)
 		p.run(t, 1, untouched)
-		behind = max(behind, time.Duration(version-p.relay.Copy(0).Partition.Rows.Frontier)*time.Second)
+		rows := p.relay.Copy(0).Partition.Rows
+		held := min(rows.Frontier, rows.Get(rows.Table(items), 1).Version) // every publish writes that row
+		behind = max(behind, time.Duration(version-held)*time.Second)
 	}
 	if session == 0 {
 		t.Fatal("the thief was not asked")
