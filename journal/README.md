@@ -240,7 +240,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
-- [A bit that flips in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
+- [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
@@ -314,6 +314,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
+- [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)

@@ -28,6 +28,7 @@ type cipher struct {
 type underside struct {
 	net.Conn // for its addresses
 	reader   io.Reader
+	ration   trust.Ration
 
 	mu sync.Mutex
 	// write is where records go. It is nil unless a write is expected: the reading
@@ -35,7 +36,7 @@ type underside struct {
 	write func([]byte) (int, error)
 }
 
-func (u *underside) Read(p []byte) (int, error) { return u.reader.Read(p) }
+func (u *underside) Read(p []byte) (int, error) { return u.ration.Below(u.reader, p) }
 
 func (u *underside) Write(p []byte) (int, error) {
 	u.mu.Lock()
@@ -65,8 +66,13 @@ func (s *socket) secure(as func(net.Conn, *tls.Config) *tls.Conn, credentials *t
 	defer below.writeWith(nil)
 	s.cipher = &cipher{conn: as(below, config), below: below}
 	s.cipher.holder, err = trust.Handshake(s.ctx, s.cipher.conn)
+	below.ration.Renew()
 	return err
 }
+
+func (c *cipher) Read(p []byte) (int, error) { return c.below.ration.Above(c.conn, p) }
+
+func (c *cipher) Write(p []byte) (int, error) { return c.conn.Write(p) }
 
 // sayHello sends a hello, in turns of its own.
 func (s *socket) sayHello(own hello) error {
@@ -97,7 +103,7 @@ func (s *socket) stream() io.ReadWriter {
 	if s.cipher == nil {
 		return s
 	}
-	return s.cipher.conn
+	return s.cipher
 }
 
 // queue is where frames are written.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 // connection is an accepted socket, and its place among the port's limits.
@@ -18,8 +19,8 @@ import (
 type connection struct {
 	net.Conn
 	port *Port
-	// mayRead, unless it is negative, is how many more bytes its TLS handshake may take.
-	mayRead int
+	// ration is nil without TLS, and under the HTTP of an origin node.
+	ration *trust.Ration
 	// abandon ends the wait for a branch to take it.
 	abandon context.CancelFunc
 
@@ -76,16 +77,19 @@ func (c *connection) used() {
 }
 
 func (c *connection) Read(into []byte) (int, error) {
-	if c.mayRead < 0 {
+	if c.ration == nil {
 		return c.Conn.Read(into)
 	}
-	if c.mayRead == 0 {
-		return 0, errMisbehaves
-	}
-	n, err := c.Conn.Read(into[:min(len(into), c.mayRead)])
-	c.mayRead -= n
-	return n, err
+	return c.ration.Below(c.Conn, into)
 }
+
+// rationed is a TLS connection whose data renews the ration of the socket below it.
+type rationed struct {
+	*tls.Conn
+	ration *trust.Ration
+}
+
+func (r rationed) Read(into []byte) (int, error) { return r.ration.Above(r.Conn, into) }
 
 func (c *connection) Close() error {
 	c.port.admitted.remove(c)
@@ -107,6 +111,8 @@ func (c *connection) Evict(excess admission.Excess) {
 func connectionOf(served net.Conn) *connection {
 	switch served := served.(type) {
 	case gathering:
+		return connectionOf(served.Conn)
+	case rationed:
 		return connectionOf(served.Conn)
 	case *tls.Conn:
 		return connectionOf(served.NetConn())

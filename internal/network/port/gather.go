@@ -3,7 +3,6 @@ package port
 import (
 	"bytes"
 	"cmp"
-	"crypto/tls"
 	"net"
 	"sync"
 )
@@ -11,7 +10,7 @@ import (
 // gathering is a TLS connection that makes one system call for each write.
 // By itself TLS makes one for each record of 16 KiB, and most answers are several.
 type gathering struct {
-	*tls.Conn
+	rationed
 	below *corked
 }
 

@@ -47,8 +47,8 @@ const profiles = "GET /debug/pprof/"
 const patience = 10 * time.Second
 
 const (
-	// handshakeBytes bounds what a caller sends in its TLS handshake.
-	handshakeBytes = 32 << 10
+	// probeBuffer bounds what the kernel holds of the HTTP answers that a caller without a certificate does not read.
+	probeBuffer = 4 << 10
 	// headerBytes bounds the headers of a request, in HTTP and in gRPC.
 	headerBytes = 16 << 10
 	// requestBytes bounds a gRPC request, unless the node expects larger ones.
@@ -79,20 +79,21 @@ type Port struct {
 	Sites  *sites.Map
 	Charge func(site string, bytes int)
 
-	guard           *guard
-	connections     connections
-	admitted        *admitted
-	blocklist       *blocklist
-	calls           *calls
-	memory          *memory
-	evictions       *evictions
-	listener        *net.TCPListener
-	rpc, web, feeds *branch
-	health          *health.Server
-	healthWatchers  atomic.Int64
-	healthWatched   chan struct{} // wakes keepHealthPublished
-	publishing      sync.Mutex    // so that an older state of health never replaces a newer
-	published       grpc_health_v1.HealthCheckResponse_ServingStatus
+	guard       *guard
+	connections connections
+	admitted    *admitted
+	blocklist   *blocklist
+	calls       *calls
+	memory      *memory
+	evictions   *evictions
+	listener    *net.TCPListener
+	// probes is the HTTP of callers without a certificate, on a node that has one.
+	rpc, web, probes, feeds *branch
+	health                  *health.Server
+	healthWatchers          atomic.Int64
+	healthWatched           chan struct{} // wakes keepHealthPublished
+	publishing              sync.Mutex    // so that an older state of health never replaces a newer
+	published               grpc_health_v1.HealthCheckResponse_ServingStatus
 }
 
 // Listen opens the port. Connections wait in the kernel until Serve is called.
@@ -115,6 +116,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		listener: listener.(*net.TCPListener),
 		rpc:      newBranch(listener.Addr()),
 		web:      newBranch(listener.Addr()),
+		probes:   newBranch(listener.Addr()),
 		feeds:    newBranch(listener.Addr()),
 		health:   health.NewServer(),
 
@@ -168,12 +170,15 @@ func (p *Port) Serve(ctx context.Context) error {
 		Handler: http.HandlerFunc(p.serveHTTP), ConnState: exemptRaft,
 		MaxHeaderBytes: headerBytes, ReadTimeout: patience, WriteTimeout: stallPatience, IdleTimeout: time.Minute,
 	}
+	// net/http adds 4 KiB to any limit on headers.
+	probes := &http.Server{Handler: web.Handler, MaxHeaderBytes: 1, ReadTimeout: patience, WriteTimeout: stallPatience, IdleTimeout: time.Minute}
 	p.calls.limitStreams(p.GRPC)
 	p.publishHealth()
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return unless(p.GRPC.Serve(p.rpc), grpc.ErrServerStopped) })
 	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
+	tasks.Go(func() error { return unless(probes.Serve(p.probes), http.ErrServerClosed) })
 	tasks.Go(func() error { return p.accept(ctx) })
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
@@ -182,7 +187,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()
-		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close())
+		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close(), probes.Close())
 		p.GRPC.Stop()
 		return unless(closed, net.ErrClosed)
 	})

@@ -34,7 +34,7 @@ func (p *Port) accept(ctx context.Context) error {
 			continue
 		}
 		waiting, abandon := context.WithTimeout(ctx, patience)
-		accepted := &connection{Conn: conn, port: p, abandon: abandon, mayRead: -1}
+		accepted := &connection{Conn: conn, port: p, abandon: abandon}
 		accepted.join(p.connections.unproven)
 		sorting.Go(func() {
 			defer abandon()
@@ -50,6 +50,9 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connec
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	to, served, err := p.sort(ctx, conn, accepted)
 	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
+		return false
+	}
+	if to == p.probes && conn.SetWriteBuffer(probeBuffer) != nil {
 		return false
 	}
 	select {
@@ -81,6 +84,8 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 		return p.secure(ctx, accepted)
 	case string(first[:]) == grpcPreface:
 		return p.rpc, impatient{accepted, stallPatience}, nil
+	case p.guard.Credentials != nil:
+		return p.probes, accepted, nil
 	}
 	return p.web, accepted, nil
 }
@@ -94,19 +99,27 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	config.NextProtos = []string{"http/1.1", "h2"}
 	below := &corked{Conn: conn}
 	secured := tls.Server(below, config)
-	conn.mayRead = handshakeBytes
-	if _, err := trust.Handshake(ctx, secured); err != nil {
+	conn.ration = new(trust.Ration)
+	holder, err := trust.Handshake(ctx, secured)
+	if err != nil {
 		if trust.Distrusted(err) {
 			p.guard.refused(conn.RemoteAddr().String(), err)
 		}
 		return nil, nil, err
 	}
-	conn.mayRead = -1
-	if secured.ConnectionState().NegotiatedProtocol == "h2" {
+	conn.ration.Renew()
+	served := rationed{secured, conn.ration}
+	switch {
+	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		below.Conn = impatient{conn, stallPatience}
-		return p.rpc, gathering{secured, below}, nil
+		return p.rpc, gathering{served, below}, nil
+	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
+		conn.ration = nil
+		return p.web, secured, nil
+	case holder.Role == anyone:
+		return p.probes, served, nil
 	}
-	return p.web, secured, nil
+	return p.web, served, nil
 }
 
 // peek waits for a connection's first bytes and leaves them in the kernel, so
