@@ -250,6 +250,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
+- [Idle watchers kept an origin node busy, and status could leave them out](bug-idle-watchers.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
 - [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)

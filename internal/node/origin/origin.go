@@ -96,6 +96,8 @@ type origin struct {
 	checking     checking
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
+	// claimsChanged wakes the streams of WatchLeaders.
+	claimsChanged bell
 }
 
 // Run runs an origin node until ctx ends, and returns nil after a clean stop.
@@ -245,6 +247,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.enrolment.run(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
+	tasks.Go(func() error { o.pollClaims(life); return nil })
 	tasks.Go(func() error { o.hearRelays(life); return nil })
 	settled := make(chan struct{})
 	tasks.Go(func() error { o.checkAgainstRegions(life, settled); return nil })

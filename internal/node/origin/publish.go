@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"strconv"
 	"time"
 
@@ -14,10 +13,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
-	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -208,32 +205,4 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
 	}
 	return batch.FromRows(table.ID(), rows), nil
-}
-
-// WatchLeaders is part of the PublishService.
-func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
-	o.checkup.countPublisher(stream.Context(), request.Client)
-	var told map[uint32]uint64
-	var toldGrids map[string]grid.Grid
-	var repeatAt time.Duration
-	for now := range clock.Ticks(stream.Context(), group.TickEvery) {
-		terms := maps.Clone(*o.terms.Load()) // all streams share the map
-		if o.steering.isReplaying() {
-			delete(terms, 0) // publishers would believe its old grids
-		}
-		var grids map[string]grid.Grid
-		if _, leadsFirstGroup := terms[0]; leadsFirstGroup {
-			grids = o.grids()
-		}
-		if now >= repeatAt || !maps.Equal(terms, told) || !maps.Equal(grids, toldGrids) {
-			told, toldGrids, repeatAt = terms, grids, now+time.Second
-			origins := config.Addresses(o.watcher.Current().Origin.Nodes)
-			news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
-			news.Reached, news.ReachedGrids = o.leaders.Reached()
-			if err := stream.Send(news); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// repeatClaims is how often a watcher is told what it knows already, so that it can tell silence from no news.
+const repeatClaims = time.Second
+
+// WatchLeaders is part of the PublishService.
+func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
+	o.checkup.countPublisher(stream.Context(), request.Client)
+	for {
+		changed := o.claimsChanged.next() // before the claims are read, so that no change is missed
+		terms, grids := o.claims()
+		origins := config.Addresses(o.watcher.Current().Origin.Nodes)
+		news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
+		news.Reached, news.ReachedGrids = o.leaders.Reached()
+		if err := stream.Send(news); err != nil {
+			return err
+		}
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case <-changed:
+		case <-time.After(repeatClaims):
+		}
+	}
+}
+
+// claims returns the terms of the groups that this node leads, and the grids if it leads group 0.
+func (o *origin) claims() (terms map[uint32]uint64, grids map[string]grid.Grid) {
+	terms = maps.Clone(*o.terms.Load()) // all callers share the map
+	if o.steering.isReplaying() {
+		delete(terms, 0) // publishers would believe its old grids
+	}
+	if _, leadsFirstGroup := terms[0]; leadsFirstGroup {
+		grids = o.grids()
+	}
+	return terms, grids
+}
+
+// pollClaims wakes the watchers when the claims change. If each looked for itself, thousands of idle ones would take whole cores.
+func (o *origin) pollClaims(ctx context.Context) {
+	var lastTerms map[uint32]uint64
+	var lastGrids map[string]grid.Grid
+	for range clock.Ticks(ctx, group.TickEvery) {
+		if terms, grids := o.claims(); !maps.Equal(terms, lastTerms) || !maps.Equal(grids, lastGrids) {
+			lastTerms, lastGrids = terms, grids
+			o.claimsChanged.ring()
+		}
+	}
+}
+
+// bell wakes all who wait for it. Its zero value is ready, and it is safe for concurrent use.
+type bell struct {
+	mu   sync.Mutex
+	rung chan struct{}
+}
+
+// next returns a channel that the next ring closes.
+func (b *bell) next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung == nil {
+		b.rung = make(chan struct{})
+	}
+	return b.rung
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung != nil {
+		close(b.rung)
+		b.rung = nil
+	}
+}
