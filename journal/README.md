@@ -246,7 +246,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
-- [A tower can still be published between its two optimizers](bug-half-an-update-still.md) (open)
+- [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
@@ -256,7 +256,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
-- [A trainer can end with no error, though its tower's last changes are left out](bug-last-changes-left-out.md) (open)
+- [A trainer could end with no error, though its tower's last changes were left out](bug-last-changes-left-out.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)

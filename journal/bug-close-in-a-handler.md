@@ -18,3 +18,4 @@ Python does not mark such a frame. It is known by its arguments, or, [if it has 
 **Cost.** After a signal, a finished edit of a tower by hand is not published either, unless a step, `mark` or `flush` has followed it.
 Nor are the statistics that BatchNorm has gathered since the last update.
 A handler that calls `close` and then `sys.exit(0)` now often ends with that error in place of status 0. One that only calls `sys.exit` does not.
+Since [a later fix](bug-last-changes-left-out.md) it does too, and statistics that are left out are an error as well.

@@ -20,3 +20,5 @@ or a `close` from `atexit`. Hosts kept the best embeddings with a later tower, a
 **Cost.** `finally: mirror.close()` may now turn a Ctrl-C into that error. A `close` cannot tell it from an `except` clause that has mended the model, so it raises there too.
 A trainer that marks the tower between two optimizers and pauses, or writes every parameter there and calls `sys.exit` itself, is taken at its word.
 An edit of only some parameters in an open update still needs a `mark` or `flush` before `sys.exit`, which otherwise only logs a warning.
+
+The first two parts of this fix let half an update out, and [were taken back](bug-half-an-update-still.md). Such an ending [now raises](bug-last-changes-left-out.md).

@@ -14,4 +14,4 @@ A new optimizer takes the place of a known one of its type that has the same par
 
 **Tests.** `test_updates_in_blocks_are_published_after_one_that_an_optimizer_sat_out`, `test_a_new_optimizer_for_each_batch_begins_an_update`.
 
-**Cost.** Two optimizers of one type with the same parameters count as one that steps twice, so the tower may be copied between them.
+**Cost.** Two optimizers of one type with the same parameters count as one that steps twice, so the tower could be copied between them, until [a later fix](bug-half-an-update-still.md).

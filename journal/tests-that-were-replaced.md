@@ -114,3 +114,11 @@ Not yet checked by anyone but their author.
 
 - `TestAStolenRelayCannotHoldALinkedRegionWithATrickle`: its case of endless digests passes now, and is `TestARelayThatComparesWithoutEndIsPassedOver`. It has a new case, of a false frontier.
   Its helper measures from the older of the frontier and a row, where it used only the frontier.
+### Towers in an open update (not yet checked)
+
+Both tests required a guess that [publishes half an update](bug-half-an-update-still.md): their trainers make the same calls as one that edits or marks a tower between two optimizers.
+
+| test | what changed |
+|---|---|
+| `test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out` | With no `flush`, a load or a marked edit had to be published, and another edit left out with no error. Now each must be published after a `flush`, and with none be left out with a `FreshetError`. |
+| `test_a_mark_counts_though_an_optimizer_sat_the_last_update_out` | The marked tower had to be published at once. Now it must not be, and must be once the next update begins. |

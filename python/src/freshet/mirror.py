@@ -8,6 +8,8 @@ hook sees. So a flush compares every row, and between flushes the thread sweeps 
 
 Dense layers must be whole, and only the trainer knows when they are. So the thread never publishes them from the model,
 but from snapshots that the trainer takes in its own calls: in attach, mark and flush, and around each update.
+While an update is open only a flush takes one, or a close that no exception has led to. A flush, a close or the end of
+a block that leaves any change out raises.
 """
 
 import contextlib
@@ -56,6 +58,18 @@ _Copies: TypeAlias = list[tuple[Changes, Positions, NDArray[np.float32]]]
 _LAYER = np.zeros(1, np.intp)
 
 _log = logging.getLogger("freshet")
+
+
+class _LeftOutError(FreshetError):
+    """A mirror has ended without a dense table's last changes."""
+
+
+class _LeftOutAtExitError(_LeftOutError, SystemExit):
+    pass
+
+
+class _LeftOutAtInterruptError(_LeftOutError, KeyboardInterrupt):
+    pass
 
 
 class Description(Protocol):
@@ -154,21 +168,23 @@ class Mirror:
                     raised = raised or error
         finally:
             self._stop(_LINGER)
+        if not self._complete:
+            raise _left_out(request_to_stop) from request_to_stop
         if raised and not request_to_stop:
             raise raised
 
     def mark(self, table: str) -> None:
-        """Says that an edit by hand is finished, so that it need not wait for the next sweep, step or flush."""
+        """Says that an edit by hand is finished, so that it need not wait for the next sweep, step or flush.
+
+        It does not say that an update is: a dense table that awaits an optimizer's step goes on waiting.
+        """
         self._owner.check("mirror")
         known = find_table({changes.table.name: changes.table for changes in self._tables}, table)
         with self._changed:
             for changes in self._tables:
                 if changes.table == known:
-                    if known.dense and not (self._stepping or in_signal_handler()):
-                        if self._is_mid_update():  # It counts unless another optimizer's step follows at once.
-                            self._ended[changes] = _snapshot(changes)
-                        else:
-                            self._set_whole(changes, _snapshot(changes))
+                    if known.dense and not (self._stepping or self._is_mid_update() or in_signal_handler()):
+                        self._set_whole(changes, _snapshot(changes))
                     if not in_signal_handler():
                         changes.source.pin()
                     changes.suspect_all()
@@ -190,9 +206,7 @@ class Mirror:
             if not interrupted:
                 self._pin()
             behind = self._fall_back() if self._torn or interrupted else []
-            left_out = not all(whole.has_the_parameters() for whole in behind) or any(
-                changes.source.needs_pinning() for changes in self._tables
-            )
+            left_out = bool(behind) or any(changes.source.needs_pinning() for changes in self._tables)
             if not behind:
                 self._take_as_whole()
             self._stepping = False  # if still set, a step has raised or is interrupted
@@ -217,9 +231,7 @@ class Mirror:
 
     def _was_cut_short(self, leaving: BaseException) -> bool:
         """A signal may come anywhere, and so also in an edit by hand."""
-        return _is_request_to_stop(leaving) and (
-            self._stepping or self._has_half_an_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
-        )
+        return self._stepping or self._is_mid_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
 
     def _fall_back(self) -> list[Snapshot]:
         """Returns the last whole weights of the dense tables that have changed since."""
@@ -232,10 +244,6 @@ class Mirror:
 
     def _is_mid_update(self) -> bool:
         """Whether dense layers have had some of an update's steps, and not all."""
-        return False
-
-    def _has_half_an_update(self) -> bool:
-        """Whether they have, and have not been overwritten since."""
         return False
 
     def _pin(self) -> None:
@@ -255,7 +263,7 @@ class Mirror:
         """Flushes, and lets go of the model even if that fails. The publisher stays open.
 
         A call after one that failed fails too. To outlast an outage, call flush until it succeeds, or give no timeout.
-        While Ctrl-C or sys.exit is being handled, it publishes what is whole, and raises if that left parameters out.
+        While an exception is being handled, it publishes what is known to be whole, and raises if that is not all.
         """
         self._owner.check("mirror")
         if self._complete:
@@ -268,11 +276,8 @@ class Mirror:
             self._complete = self._flush(timeout, sys.exception() or _why_the_program_ends())
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
-        if not self._complete and not all(whole.has_the_parameters() for whole in self._whole.values()):
-            raise FreshetError(
-                "the trainer may have been stopped in the middle of an update, so some tables were published as they "
-                "were before it: if the model is whole, call flush before close"
-            )
+        if not self._complete:
+            raise _left_out(None)
 
     def _start(self) -> None:
         self._thread.start()
@@ -492,9 +497,24 @@ def _most_rows(changes: Changes) -> int:
     return max(_LOAD // changes.source.dimension, 1)
 
 
+def _left_out(request_to_stop: BaseException | None) -> FreshetError:
+    """It is still that request too, so that the trainer's own clauses for one run, and may save a checkpoint."""
+    message = (
+        "the trainer may have been stopped in the middle of an update, so some tables were published as they were "
+        "before it: if the model is whole, call flush before close or sys.exit, or attach a new mirror"
+    )
+    if isinstance(request_to_stop, SystemExit):
+        error = _LeftOutAtExitError(message)
+        error.code = request_to_stop.code or message  # Python prints a text, and ends with status 1.
+        return error
+    if isinstance(request_to_stop, KeyboardInterrupt):
+        return _LeftOutAtInterruptError(message)
+    return _LeftOutError(message)
+
+
 def _is_request_to_stop(failure: BaseException) -> bool:
     """sys.exit or Ctrl-C, or the RuntimeError that PyTorch adds if the signal has also ended its workers."""
-    if isinstance(failure, RuntimeError) and failure.__context__:
+    if isinstance(failure, RuntimeError | _LeftOutError) and failure.__context__:  # as from another mirror's block
         return _is_request_to_stop(failure.__context__)
     return not isinstance(failure, Exception)
 

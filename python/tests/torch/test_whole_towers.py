@@ -336,22 +336,38 @@ def load_sevens(tower):
     tower.load_state_dict({name: torch.full_like(weight, 7) for name, weight in tower.state_dict().items()})
 
 
-@pytest.mark.parametrize(("edit", "published"), [("load", {7}), ("marked", {0, 7}), ("clipped", {0})])
-def test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out(publisher, edit, published):
+@pytest.mark.parametrize("flushes", [False, True])
+@pytest.mark.parametrize(("edit", "edited"), [("load", {7}), ("marked", {0, 7}), ("clipped", {0, 7})])
+def test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out(
+    publisher, edit, edited, flushes
+):
+    """Without a flush, the second optimizer's step may have been next."""
     tower, mirror, seen = sit_one_out(publisher, every=3600)
-    with contextlib.suppress(SystemExit), mirror, torch.no_grad():
+
+    def finish():
         load_sevens(tower) if edit == "load" else tower.matrix.fill_(7)
         if edit == "marked":
             mirror.mark("tower")
+        if flushes:
+            mirror.flush()
         raise SystemExit
-    assert seen[-1] == published
+
+    with pytest.raises(SystemExit) as left, mirror, torch.no_grad():
+        finish()
+    assert seen[-1] == (edited if flushes else {0})
+    assert isinstance(left.value, FreshetError) != flushes
 
 
 def test_a_mark_counts_though_an_optimizer_sat_the_last_update_out(publisher, eventually):
+    """It does once the next update has begun. Until then, it may be a mark between two optimizers."""
     tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
     with mirror:
         load_sevens(tower)
         mirror.mark("tower")
+        let_a_round_pass(mirror)
+        assert {7} not in seen
+        backward(tower)
+        mirror._listed[0].step()
         eventually(lambda: seen[-1:] == [{7}])
 
 
@@ -505,10 +521,9 @@ def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them
 
 
 class LeftOutError(Exception):
-    """Only this counts as the expected failure."""
+    pass
 
 
-@pytest.mark.xfail(strict=True, raises=LeftOutError, reason="journal/bug-last-changes-left-out.md")
 def test_a_close_after_ctrl_c_publishes_batch_norms_statistics_or_raises(publisher):
     norm = nn.BatchNorm1d(2, momentum=1)
     mirror, seen = attach(publisher, [], {"normed_at_the_end": norm}, **QUICKLY)
@@ -525,7 +540,6 @@ def test_a_close_after_ctrl_c_publishes_batch_norms_statistics_or_raises(publish
         raise LeftOutError
 
 
-@pytest.mark.xfail(strict=True, raises=LeftOutError, reason="journal/bug-last-changes-left-out.md")
 def test_sys_exit_publishes_an_edit_of_some_parameters_or_raises(publisher):
     tower = Tower()
     often, _ = optimizers = split(tower)
@@ -543,7 +557,6 @@ def test_sys_exit_publishes_an_edit_of_some_parameters_or_raises(publisher):
             raise LeftOutError from None
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
 def test_a_mark_between_two_optimizers_publishes_no_half_update(publisher):
     tower = Tower()
     first, second = optimizers = split(tower)
@@ -559,7 +572,6 @@ def test_a_mark_between_two_optimizers_publishes_no_half_update(publisher):
         raise HalfAnEditError
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
 def test_sys_exit_after_clipping_between_two_optimizers_publishes_no_half_update(publisher):
     tower = Tower()
     first, _ = optimizers = split(tower)
@@ -575,7 +587,6 @@ def test_sys_exit_after_clipping_between_two_optimizers_publishes_no_half_update
         raise HalfAnEditError
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-an-update-still.md")
 def test_a_tower_is_not_published_between_two_optimizers_with_the_same_parameters(publisher):
     tower = Tower()
     optimizers = [optim.SGD(tower.parameters(), lr=0.5) for _ in range(2)]
@@ -588,3 +599,116 @@ def test_a_tower_is_not_published_between_two_optimizers_with_the_same_parameter
             let_a_round_pass(mirror)
     if {0.5} in seen:
         raise HalfAnEditError
+
+
+@pytest.mark.parametrize("kind", ["another type", "a part", "not listed", "a subclass"])
+def test_an_update_waits_for_each_optimizer_though_all_parameters_have_had_a_step(publisher, eventually, kind):
+    class Subclass(optim.SGD):
+        def step(self):
+            super().step()
+
+    tower = Tower()
+    first = optim.SGD(tower.parameters(), lr=0.5)
+    make = optim.SGD if kind in ("a part", "not listed") else Subclass
+    second = make([tower.vector] if kind == "a part" else tower.parameters(), lr=0.5)
+    optimizers = [second, first] if kind == "another type" else [first, second]
+    mirror, seen = attach(publisher, first if kind == "not listed" else optimizers, {"tower": tower}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        wholes = [{0}]
+        for update in range(3):
+            backward(tower)
+            for optimizer in optimizers:
+                optimizer.step()
+                if update or kind != "not listed":  # Nothing is known of that one before its first step.
+                    let_a_round_pass(mirror)
+            wholes.append({weight.flatten()[0].item() for weight in tower.parameters()})
+            eventually(lambda: seen[-1] == wholes[-1])
+    assert [values for values in seen if values not in wholes] in ([], [{0.5}] * (kind == "not listed"))
+
+
+@pytest.mark.parametrize("kind", ["replaced", "each batch", "wrapped"])
+def test_no_update_waits_for_an_optimizer_whose_place_another_has_taken(publisher, eventually, kind):
+    tower = Tower()
+    listed, made = optim.SGD(tower.parameters(), lr=1), [optim.SGD(tower.parameters(), lr=1)]
+    if kind == "wrapped":
+        listed.step = made[0].step
+    mirror, seen = attach(publisher, listed, {"tower": tower}, **QUICKLY)
+    with mirror:
+        for update in (1, 2, 3):
+            backward(tower)
+            if kind == "each batch":
+                made.append(optim.SGD(tower.parameters(), lr=1))
+            (listed if kind == "wrapped" or update == 1 else made[-1]).step()
+            eventually(lambda update=update: seen[-1:] == [{update}])
+
+
+def test_a_close_after_an_error_between_two_optimizers_publishes_no_half_update(publisher):
+    _, mirror, seen = sit_one_out(publisher, every=3600)
+    try:
+        raise MemoryError
+    except MemoryError:
+        with pytest.raises(FreshetError, match="call flush before close"):
+            mirror.close()
+    assert seen == [{0}]
+
+
+@pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt])
+def test_the_error_of_one_mirror_lets_the_one_around_it_publish(publisher, stop):
+    users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
+    outer, rows = attach(publisher, [], {"users": users}, every=3600)
+    outer.flush()
+    _, inner, towers = sit_one_out(publisher, every=3600)
+    users.weight.data += 1
+    with pytest.raises(FreshetError, match="call flush") as left, outer, inner:
+        raise stop
+    assert isinstance(left.value, stop)
+    assert (rows[-1], towers) == ({1}, [{0}])
+
+
+EXITS_IN_AN_UPDATE = """
+import sys, torch, freshet, freshet.torch
+
+tower = torch.nn.ParameterList([torch.zeros(3)])
+with freshet.torch.attach(freshet.Publisher(sys.argv[1:], "leaver"), [], {"at_exit": tower}) as mirror, mirror.step():
+    tower[0].data += 1
+    sys.exit(0)
+"""
+
+
+def test_a_trainer_that_has_left_changes_out_does_not_end_with_status_0(cluster):
+    ended = subprocess.run([sys.executable, "-c", EXITS_IN_AN_UPDATE, *cluster.origin_addresses], capture_output=True)
+    assert ended.returncode == 1
+    assert b"call flush before close or sys.exit" in ended.stderr
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_an_ordinary_loop_ends_by_sys_exit_with_all_published(publisher, count):
+    """It accumulates and clips gradients, has schedulers and evaluations, and GradScaler skips some steps."""
+    tower = nn.Sequential(nn.Linear(3, 3), nn.BatchNorm1d(3))
+    optimizers = [optim.Adam(part.parameters()) for part in ([tower] if count == 1 else tower)]
+    schedulers = [optim.lr_scheduler.StepLR(optimizer, 2) for optimizer in optimizers]
+    scaler = torch.amp.GradScaler("cpu")
+    mirror, seen = attach(publisher, optimizers, {"normed_at_the_end": tower}, **QUICKLY)
+
+    def train():
+        for update in range(6):
+            tower.train().zero_grad()
+            for _ in range(2):
+                scaler.scale(tower(torch.randn(4, 3)).square().mean()).backward()
+            for optimizer in optimizers:
+                if (update, optimizer) in ((1, optimizers[0]), (3, optimizers[-1])):
+                    optimizer.param_groups[0]["params"][0].grad.fill_(torch.inf)
+                scaler.unscale_(optimizer)
+                nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 1)
+                scaler.step(optimizer)
+            scaler.update()
+            for scheduler in schedulers:
+                scheduler.step()
+            tower.eval()(torch.randn(4, 3))
+        sys.exit(0)
+
+    with pytest.raises(SystemExit) as left, mirror:
+        train()
+    assert left.value.code == 0
+    assert seen[-1] == {x for t in tower.state_dict().values() if t.is_floating_point() for x in t.flatten().tolist()}

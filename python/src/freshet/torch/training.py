@@ -98,9 +98,6 @@ class OptimizerMirror(Mirror):
     def _is_mid_update(self) -> bool:
         return any(update.stepped for update in self._updates)
 
-    def _has_half_an_update(self) -> bool:
-        return any(update.stepped and not update.is_overwritten() for update in self._updates)
-
     def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
         """A backward pass inside an optimizer's step, as from a closure, belongs to that step."""
         if weight in update.stepped and (not self._stepping or self._is_only_in_a_block()):
@@ -211,7 +208,9 @@ class OptimizerMirror(Mirror):
     def _after(self, optimizer: Optimizer, *_: object) -> None:
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
         try:
-            if not self._open_steps or self._is_mid_update():  # A block that began an update holds all of it.
+            goes_on = optimizer is self._stepper and self._is_inner_step()  # It has called its base class's step.
+            # A block that began an update holds all of it.
+            if not goes_on and (not self._open_steps or self._is_mid_update()):
                 for update in self._updates:
                     update.after(optimizer)
             if len(self._listed) > 1:

@@ -1,4 +1,4 @@
-"""Follows an update through the steps of several optimizers that each train a part of one dense module."""
+"""Follows an update through the steps of several optimizers that train one dense module."""
 
 import weakref
 from collections.abc import Callable, Collection, Sequence
@@ -14,8 +14,9 @@ from freshet.torch.layout import Layout
 class SplitUpdate:
     """Knows whether a module has had some of an update's steps, and not all.
 
-    An update is over once each parameter that some optimizer trains has had its step. As GradScaler may skip an
-    optimizer, it is also over once a parameter that has had its step gets a new gradient, or another step.
+    An update is over once each optimizer that trains the module has stepped. As GradScaler may skip one, it is also
+    over once the next has begun: a parameter that has had its step gets a new gradient, or an optimizer steps again.
+    No edit ends it. One between two steps looks just like one after a step that was skipped.
     """
 
     def __init__(
@@ -29,11 +30,11 @@ class SplitUpdate:
         self._table, self._module, self._mirrored, self._listed = table, module, mirrored, listed
         self._on_gradient = on_gradient
         self._optimizers = weakref.WeakSet(listed)  # and those that have been seen to step
+        self._replaced: weakref.WeakSet[Optimizer] = weakref.WeakSet()  # those of them that no update waits for
         self._hooks: dict[torch.Tensor, RemovableHandle] = {}
-        #: The parameters that have had their step, if others have not.
+        #: The parameters that have had a step in the update that is open.
         self.stepped: set[torch.Tensor] = set()
         self._steppers: list[Optimizer] = []  # who gave them that
-        self._edits: dict[torch.Tensor, int] = {}  # autograd's count for each parameter, after the last of those steps
         self._saw_backward = False  # since the last update that was complete
         if sum(map(bool, self._parts().values())) > 1:
             self._watch()
@@ -43,11 +44,7 @@ class SplitUpdate:
             self._hooks.popitem()[1].remove()
 
     def end(self) -> None:
-        self.stepped, self._steppers, self._edits = set(), [], {}
-
-    def is_overwritten(self) -> bool:
-        """Whether every parameter has been written or replaced since the last step, as by load_state_dict."""
-        return all(self._edits.get(weight) != weight._version for weight in self._parameters())
+        self.stepped, self._steppers = set(), []
 
     def end_if_repeated(self, optimizer: Optimizer) -> None:
         if optimizer in self._steppers:
@@ -55,11 +52,11 @@ class SplitUpdate:
 
     def before(self, optimizer: Optimizer) -> None:
         """Raises ValueError for a step of which it cannot be told which update it belongs to."""
-        self._optimizers.add(optimizer)
+        self._meet(optimizer)
         if len(self._optimizers) < 2:
             return
         parts = self._parts()
-        if parts[optimizer] in (set(), set().union(*parts.values())):
+        if not parts[optimizer] or self._would_be_over(parts, [optimizer], parts[optimizer]):
             return
         self._watch()
         if torch._C._current_graph_task_id() != -1:
@@ -71,16 +68,35 @@ class SplitUpdate:
 
     def after(self, optimizer: Optimizer) -> None:
         """It is called for a step inside another too."""
-        self._optimizers.add(optimizer)
+        self._meet(optimizer)
         if len(self._optimizers) < 2 or not (parts := self._parts())[optimizer]:
             return
         self._steppers.append(optimizer)
         self.stepped |= parts[optimizer]
-        if all(part <= self.stepped for part in parts.values()):
+        if self._would_be_over(parts, self._steppers, self.stepped):
             self.end()
             self._saw_backward = False
-        else:
-            self._edits = {weight: weight._version for weight in self._parameters()}
+
+    def _would_be_over(
+        self, parts: dict[Optimizer, set[torch.Tensor]], steppers: list[Optimizer], stepped: set[torch.Tensor]
+    ) -> bool:
+        return all(
+            not part or optimizer in steppers or (optimizer in self._replaced and part <= stepped)
+            for optimizer, part in parts.items()
+        )
+
+    def _meet(self, optimizer: Optimizer) -> None:
+        """One that is not listed takes the place of those whose parameters it has, until one of them steps again.
+
+        A trainer may make a new optimizer for each batch, and a listed wrapper may leave the steps to one inside it.
+        """
+        if optimizer in self._replaced:
+            self._replaced.clear()
+        elif optimizer not in self._optimizers:
+            self._optimizers.add(optimizer)
+            parts = self._parts()
+            ours = parts.pop(optimizer)
+            self._replaced.update(other for other, part in parts.items() if part and part <= ours)
 
     def _parts(self) -> dict[Optimizer, set[torch.Tensor]]:
         ours = set(self._trained())
@@ -91,12 +107,6 @@ class SplitUpdate:
 
     def _trained(self) -> list[torch.Tensor]:
         return [each for each in Layout(self._module, self._mirrored).tensors if each.requires_grad and each.is_leaf]
-
-    def _parameters(self) -> list[torch.Tensor]:
-        """Frozen ones too, since a trainer may freeze and thaw them between two steps."""
-        tensors = Layout(self._module, self._mirrored).tensors
-        kept = (each for each in tensors if isinstance(each, nn.Parameter) or each.requires_grad)
-        return [each for each in kept if not each.is_inference()]
 
     def _watch(self) -> None:
         for weight in self._trained():
