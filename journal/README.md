@@ -319,6 +319,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
+- [TorchRec's tracker kept every lookup once its mirror was closed](bug-tracker-grows-after-close.md)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)

@@ -13,6 +13,7 @@ from typing import Any
 from torch import nn
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.fp_embeddingbag import ShardedFeatureProcessedEmbeddingBagCollection
+from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
 from torchrec.distributed.types import ShardedModule, ShardedTensor
 
@@ -43,8 +44,10 @@ def attach(
     hold. If the model has a delta tracker already, "freshet" must be among its consumers.
     """
     tracker = model.init_torchrec_delta_tracker(DeltaTrackerConfig(consumers=[CONSUMER]))
-    if CONSUMER not in tracker.per_consumer_batch_idx:
+    if CONSUMER not in tracker.per_consumer_batch_idx and tracker not in _mirrors:
         raise ValueError(f"the model's delta tracker does not know {CONSUMER!r}: add that to its consumers")
+    if not _mirrors.setdefault(tracker, []):  # until the mirror has started, since the model may yet be refused
+        _stop_consuming(tracker)
     tracked: list[tuple[str | None, Changes]] = []
     layouts, shards = {}, []
     for name, source in tables.items():
@@ -73,7 +76,9 @@ def attach(
     )
     mirror._tracker, mirror._tracked, mirror._shards = tracker, tracked, shards
     mirror._start()
-    _mirrors.setdefault(tracker, []).append(mirror)
+    if not _mirrors[tracker]:
+        _start_consuming(tracker)
+    _mirrors[tracker].append(mirror)
     return mirror
 
 
@@ -114,10 +119,12 @@ class TrackerMirror(Mirror):
 
     def _stop(self, linger: float) -> None:
         _mirrors[self._tracker] = [mirror for mirror in _mirrors[self._tracker] if mirror is not self]
+        if not _mirrors[self._tracker]:
+            _stop_consuming(self._tracker)
         super()._stop(linger)
 
     def _mark_step(self) -> None:
-        looked_up = _read_lookups(self._tracker)
+        looked_up = _read_lookups(self._tracker) if _mirrors[self._tracker] else {}
         for mirror in _mirrors[self._tracker]:
             for name, changes in mirror._tracked:
                 for lookup in looked_up.get(name, ()):
@@ -132,6 +139,25 @@ class TrackerMirror(Mirror):
 
 #: The open mirrors of each tracker. They are one consumer, so whichever reads the lookups tells them all.
 _mirrors: weakref.WeakKeyDictionary[Any, list[TrackerMirror]] = weakref.WeakKeyDictionary()
+
+
+class _NoStore(DeltaStoreTrec):  # type: ignore[misc]
+    def append(self, *_: object, **__: object) -> None:
+        pass
+
+
+def _stop_consuming(tracker: Any) -> None:
+    """A tracker cannot be taken off a model, and keeps each lookup until all its consumers have read it."""
+    if tracker.per_consumer_batch_idx.keys() == {CONSUMER}:
+        tracker.store = _NoStore(tracker.store.updateMode)
+    else:
+        tracker.per_consumer_batch_idx.pop(CONSUMER, None)
+
+
+def _start_consuming(tracker: Any) -> None:
+    if isinstance(tracker.store, _NoStore):
+        tracker.store = DeltaStoreTrec(tracker.store.updateMode)
+    tracker.per_consumer_batch_idx[CONSUMER] = tracker.curr_batch_idx
 
 
 def _read_lookups(tracker: Any) -> Any:

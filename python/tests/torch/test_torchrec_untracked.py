@@ -45,3 +45,9 @@ def test_two_mirrors_of_one_model_both_hear_of_its_lookups(cluster, tmp_path):
     script = Path(__file__).with_name("torchrec_two_mirrors.py")
     loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
     subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
+
+
+def test_the_tracker_keeps_no_lookups_for_a_mirror_that_is_closed(cluster, tmp_path):
+    script = Path(__file__).with_name("torchrec_after_close.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
