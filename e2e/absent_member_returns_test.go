@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -159,25 +158,26 @@ func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
 			plan.Settings = "cluster: e2e\npartitions: 256\ngroups: 1\ntables:\n  - {name: users, format: fp32, dimension: 4}"
 			c := start(t, plan)
 			absent, laggard, forgetter := c.Origins[0], c.Origins[1], c.Origins[2]
-			awaitLeading := func(node *local.Process) {
-				c.await(func() error {
-					if c.metric(node, `freshet_group_leading{group="0"}`) != 1 {
-						return fmt.Errorf("%s does not lead", node.Name)
-					}
-					return nil
-				})
-			}
 			trainer := newTrainer(c.publisher("trainer"))
 			c.publishUsers(trainer, 1, []uint64{0}, nil)
-			c.must(forgetter.Signal(syscall.SIGSTOP))
-			backup := t.TempDir()
-			c.must(os.CopyFS(backup, os.DirFS(forgetter.Data)))
-			c.must(forgetter.Signal(syscall.SIGCONT))
+			backups := map[*local.Process]string{laggard: t.TempDir(), forgetter: t.TempDir()}
+			for node, backup := range backups {
+				c.freeze(node)
+				c.must(os.CopyFS(backup, os.DirFS(node.Data)))
+				c.thaw(node)
+			}
 
-			// The laggard dies as the leader, so it never hears of the next term.
-			c.must(absent.Signal(syscall.SIGSTOP))
-			awaitLeading(laggard)
-			c.must(absent.Signal(syscall.SIGCONT))
+			// The laggard dies as the leader, so it never hears of the next term. It is whichever of the two wins.
+			c.awaitLeading(absent, 1)
+			c.freeze(absent)
+			c.await(func() error {
+				if c.metric(laggard, `freshet_group_leading{group="0"}`) != 1 {
+					laggard, forgetter = forgetter, laggard
+					return fmt.Errorf("%s does not lead", forgetter.Name)
+				}
+				return nil
+			})
+			c.thaw(absent)
 			time.Sleep(time.Second)
 			laggard.Kill()
 			for id := range uint64(300) {
@@ -187,7 +187,7 @@ func TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog(t *testing.T) {
 			forgetter.Kill()
 			if rolledBack {
 				c.must(os.RemoveAll(forgetter.Data))
-				c.must(os.CopyFS(forgetter.Data, os.DirFS(backup)))
+				c.must(os.CopyFS(forgetter.Data, os.DirFS(backups[forgetter])))
 			}
 			c.startAll(forgetter, laggard)
 			c.checkStuck(trainer.publisher, "freshet override")

@@ -1,16 +1,12 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 // After an override the operator rolls the model back. Then an absent member returns with older publishes.
@@ -21,13 +17,14 @@ func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
 	monday := t.TempDir()
 	c.mustCommand("export", monday)
 	survivor, emptied, absent := c.Origins[0], c.Origins[1], c.Origins[2]
-	time.Sleep(time.Second)
+	c.awaitLogsLevel()
 	survivor.Kill()
 	c.publishUsers(newTrainer(trainer.publisher), 6, append(hundredUsers(100), ids[:50]...), ids[50:])
 	emptied.Kill()
 	absent.Kill()
 	c.restartOn(nil, emptied)
 	c.must(survivor.Start())
+	c.awaitNotReady(survivor, "freshet override")
 	time.Sleep(3 * time.Second)
 	c.overrideOnceRegionsAreSafe()
 	t.Log(c.mustCommand("import", monday, "--writer", "trainer"))
@@ -58,28 +55,11 @@ func fenceAfterALossOfPower(t *testing.T) (_ cluster, _ *trainer, volume string)
 	c.awaitWhole()
 	c.awaitLeading(leader, 1)
 	time.Sleep(3 * time.Second)
-	publisher, err := client.NewPublisher(c.ctx, []string{leader.Address}, "trainer", c.As(trust.Trainer))
-	c.must(err)
-	trainer, ids := newTrainer(publisher), hundredUsers(0)
-	c.publishUsers(trainer, 1, ids, nil)
-
-	for _, cable := range cables {
-		cable.setCut(true)
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
-	defer cancel()
-	bad := client.Batch{Table: "users", IDs: ids[:50], Deletes: ids[50:]}
-	for range 50 {
-		bad.Values = client.Encode(bad.Values, client.FP32, []float32{6, 6, 6, 6})
-	}
-	if _, err := publisher.Publish(ctx, bad); err == nil {
-		t.Fatal("one node acknowledged a publish")
-	}
+	trainer, _ := c.strandAPublish(cables, func() {})
 	for _, node := range c.Origins {
 		node.Kill()
 	}
 	c.startAll(others...)
-	publisher.Close()
 	for _, cable := range cables {
 		cable.setCut(false)
 	}
@@ -89,7 +69,7 @@ func fenceAfterALossOfPower(t *testing.T) (_ cluster, _ *trainer, volume string)
 	c.awaitWhole()
 	c.awaitReadyz(leader)
 	c.publisher("trainer") // the fence
-	c.must(c.originHas(c.origin(), trainer, "users", ids))
+	c.must(c.originHas(c.origin(), trainer, "users", hundredUsers(0)))
 	return c, trainer, volume
 }
 
@@ -112,8 +92,10 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 func TestAFencedTrainersLastPublishComesBackNeitherByAnOverrideNorByASalvage(t *testing.T) {
 	c, trainer, volume := fenceAfterALossOfPower(t)
 	leader, emptied, ids := c.Origins[0], c.Origins[1], hundredUsers(0)
+	c.awaitLogsLevel() // so that the survivor has the fence
 	leader.Kill()
 	c.restartOn(nil, emptied)
+	c.awaitNotReady(c.Origins[2], "freshet override")
 	c.overrideOnceRegionsAreSafe()
 	c.must(errors.Join(os.RemoveAll(leader.Data), os.Rename(volume, leader.Data)))
 	c.must(leader.Start())

@@ -60,6 +60,50 @@ func (c cluster) awaitWhole() {
 	})
 }
 
+// awaitLogsLevel waits until each of the first three origin nodes has on its disk all that has been acknowledged, which took only two.
+// They must be running, and hold all the seats.
+func (c cluster) awaitLogsLevel() {
+	c.t.Helper()
+	for group := range c.status().Groups {
+		applied, most := fmt.Sprintf(`freshet_group_applied_index{group="%d"}`, group), 0.0
+		for _, node := range c.Origins[:3] {
+			most = max(most, c.metric(node, applied))
+		}
+		for _, node := range c.Origins[:3] {
+			c.await(func() error {
+				if got := c.metric(node, applied); got < most {
+					return fmt.Errorf("%s has applied %v of the %v entries of group %d", node.Name, got, most, group)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// freeze pauses nodes, and waits until all their threads have stopped, which a signal alone does not.
+func (c cluster) freeze(nodes ...*local.Process) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.must(node.Signal(syscall.SIGSTOP))
+	}
+	for _, node := range nodes {
+		c.await(func() error {
+			stopped, err := syscall.Wait4(node.ID(), nil, syscall.WUNTRACED|syscall.WNOHANG, nil)
+			if err == nil && stopped == 0 {
+				err = fmt.Errorf("%s has not stopped", node.Name)
+			}
+			return err
+		})
+	}
+}
+
+func (c cluster) thaw(nodes ...*local.Process) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.must(node.Signal(syscall.SIGCONT))
+	}
+}
+
 // checkStuck fails if the origin acknowledges a row, and waits until status says why not.
 func (c cluster) checkStuck(publisher *client.Publisher, why string) {
 	c.t.Helper()

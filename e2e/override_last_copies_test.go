@@ -24,6 +24,7 @@ func (c cluster) leaveBehind(trainer *trainer, missed func()) {
 	survivor, others := c.Origins[0], c.Origins[1:]
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
+	c.awaitLogsLevel()
 	survivor.Kill()
 	missed()
 	others[0].Kill()

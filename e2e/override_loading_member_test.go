@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,9 +16,10 @@ import (
 // One of the two is up, but has yet to finish loading its checkpoint. It alone holds some acknowledged publishes.
 func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
 	t.Parallel()
+	const hasLoaded = "cannot trust its disk"
 	for name, overrideWhen := range map[string]string{
 		"while it loads":              "it is loading its checkpoint",
-		"control: when it has loaded": "cannot trust its disk",
+		"control: when it has loaded": hasLoaded,
 	} {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
@@ -30,7 +30,7 @@ func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
 			trainer := newTrainer(c.publisher("trainer"))
 			const watched = 1 << 40
 			c.publishUsers(trainer, 1, []uint64{watched}, nil)
-			time.Sleep(time.Second) // so that all three have that
+			c.awaitLogsLevel()
 			laggard.Kill()
 
 			// Enough rows for a checkpoint that takes a second or two to load. One of 3 TB takes many minutes.
@@ -52,7 +52,18 @@ func TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads(t *testing.T) {
 			c.awaitNotReady(laggard, "freshet override")
 			time.Sleep(4 * time.Second) // a node takes no override in its first 3 s
 			c.must(keeper.Start())
-			c.awaitNotReady(keeper, overrideWhen)
+			c.await(func() error {
+				_, err := c.fetch(keeper, "/readyz")
+				said := fmt.Sprint(err)
+				if strings.Contains(said, overrideWhen) {
+					return nil
+				}
+				if strings.Contains(said, hasLoaded) { // it was quicker than this test
+					keeper.Kill()
+					c.must(keeper.Start())
+				}
+				return fmt.Errorf("%s does not say %q: %s", keeper.Name, overrideWhen, said)
+			})
 			output, err := c.command("override", "--accept-data-loss")
 			t.Logf("the override said: %s (%v)", strings.TrimSpace(output), err)
 
@@ -80,11 +91,11 @@ func TestAnOverrideWaitsForANodeThatIsRunningAndSilent(t *testing.T) {
 	c := start(t, smallest())
 	gone, silent := c.Origins[1], c.Origins[2]
 	gone.Kill()
-	c.must(silent.Signal(syscall.SIGSTOP))
+	c.freeze(silent)
 	output, err := c.command("override", "--accept-data-loss", "--timeout", "15s")
 	if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, silent.Name+" takes connections") || strings.Contains(said, "goes on") {
 		t.Errorf("the override said: %s", said)
 	}
-	c.must(silent.Signal(syscall.SIGCONT))
+	c.thaw(silent)
 	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
 }

@@ -49,6 +49,7 @@ func TestAMemberThatComesBackBringsALargeLayer(t *testing.T) {
 	c.must(os.RemoveAll(lost.Data))
 	c.startAll(survivor, lost)
 	c.awaitStatus("freshet override")
+	c.awaitNotReady(survivor, "freshet override")
 	c.overrideOnceRegionsAreSafe()
 	c.must(returning.Start())
 	c.awaitWhole()

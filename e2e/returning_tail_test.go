@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,44 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
+
+// strandAPublish has a trainer publish a hundred users. It then cuts the cables, and has the first origin node log a publish
+// that gives half of them a bad value and deletes the rest. It returns with the trainer's publisher closed, and the other two members frozen,
+// so that they have neither seen that publish nor elected a leader since. If the first node has just lost the lead, it starts over.
+func (c cluster) strandAPublish(cables []*tcpCable, beforeTheCut func()) (_ *trainer, badValue []byte) {
+	c.t.Helper()
+	leader, others, ids := c.Origins[0], c.Origins[1:3], hundredUsers(0)
+	for weight := float32(6); ; weight++ {
+		c.awaitLeading(leader, 1)
+		publisher, err := client.NewPublisher(c.ctx, []string{leader.Address}, "trainer", c.As(trust.Trainer))
+		c.must(err)
+		trainer := newTrainer(publisher)
+		c.publishUsers(trainer, 1, ids, nil)
+		beforeTheCut()
+		c.awaitLogsLevel()
+
+		c.freeze(others...)
+		for _, cable := range cables {
+			cable.setCut(true)
+		}
+		badValue = client.Encode(nil, client.FP32, []float32{6, 6, 6, weight})
+		ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+		_, err = publisher.Publish(ctx, client.Batch{Table: "users", IDs: ids[:50], Values: bytes.Repeat(badValue, 50), Deletes: ids[50:]})
+		cancel()
+		if err == nil {
+			c.t.Fatal("one node acknowledged a publish")
+		}
+		publisher.Close()
+		if slices.Contains(c.originsWithBytesOnDisk(badValue), leader.Name) {
+			return trainer, badValue
+		}
+		c.t.Logf("%s did not log the publish: %v", leader.Name, err)
+		c.thaw(others...)
+		for _, cable := range cables {
+			cable.setCut(false)
+		}
+	}
+}
 
 // A leader dies with a publish in its log that no other node has. The operator then fences that trainer and rolls the
 // model back. There is no override. The dead node's folder comes back after its seat has gone to another member.
@@ -37,28 +76,15 @@ func TestAFencedTrainersLastPublishDoesNotComeBackWithAnOldLeadersFolder(t *test
 			c.awaitWhole()
 			c.awaitLeading(leader, 1)
 			time.Sleep(3 * time.Second)
-			publisher, err := client.NewPublisher(c.ctx, []string{leader.Address}, "trainer", c.As(trust.Trainer))
-			c.must(err)
-			trainer, ids := newTrainer(publisher), hundredUsers(0)
-			c.publishUsers(trainer, 1, ids, nil)
-			monday := t.TempDir()
-			c.mustCommand("export", monday)
-
+			var monday string
 			// The leader's machine drops off the network, and then dies.
-			for _, cable := range cables {
-				cable.setCut(true)
-			}
-			ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
-			defer cancel()
-			bad := client.Batch{Table: "users", IDs: ids[:50], Deletes: ids[50:]}
-			for range 50 {
-				bad.Values = client.Encode(bad.Values, client.FP32, []float32{6, 6, 6, 6})
-			}
-			if _, err := trainer.publisher.Publish(ctx, bad); err == nil {
-				t.Fatal("one node acknowledged a publish")
-			}
-			trainer.publisher.Close()
+			trainer, bad := c.strandAPublish(cables, func() {
+				monday = t.TempDir()
+				c.mustCommand("export", monday)
+			})
+			ids := hundredUsers(0)
 			leader.Kill()
+			c.thaw(others...)
 			time.Sleep(5 * time.Second)
 			for _, cable := range cables {
 				cable.setCut(false)
@@ -93,7 +119,7 @@ func TestAFencedTrainersLastPublishDoesNotComeBackWithAnOldLeadersFolder(t *test
 				t.Error(err)
 			}
 			rows := c.awaitUsers(c.Hosts[0], ids)
-			if !rows.Found[99] || bytes.Equal(rows.Value(0), bad.Values[:16]) {
+			if !rows.Found[99] || bytes.Equal(rows.Value(0), bad) {
 				t.Errorf("a host serves the fenced trainer's publish: row 0 is %x, and row 99 is found: %v", rows.Value(0), rows.Found[99])
 			}
 		})

@@ -122,3 +122,15 @@ Both tests required a guess that [publishes half an update](bug-half-an-update-s
 |---|---|
 | `test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out` | With no `flush`, a load or a marked edit had to be published, and another edit left out with no error. Now each must be published after a `flush`, and with none be left out with a `FreshetError`. |
 | `test_a_mark_counts_though_an_optimizer_sat_the_last_update_out` | The marked tower had to be published at once. Now it must not be, and must be once the next update begins. |
+## Tests of the origin that assumed an order
+
+**Not yet checked** by anyone but their author. The first three failed once in CI, on cores that were short of time. None of those failures showed a fault of the system.
+
+| test | what it assumed | what it does now |
+|---|---|---|
+| The three tests of a fenced trainer's last publish | That origin-1 still led 3 s after it was seen to. In CI origin-3 had taken over. The other two then commit the publish that was to be stranded, before any fence. Forcing that order, and ignoring their answer as if it were late, gives the same message at the same line. So "lacks 50 and has an older value of 50" described a later publish of the same trainer, and no loss. | `strandAPublish` freezes the other two for the cut, and starts over unless the publish is then on origin-1's disk. Before the override, the survivor must have the fence. |
+| `TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog` | That origin-2 wins when origin-1 is paused. If origin-3 does, it keeps the group, and the test waited for ever. It also copied a folder right after a `SIGSTOP`, which takes time to act. | It backs up both, once each has stopped, and gives the laggard's part to the winner. |
+| `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | That `/proc/net/tcp` is short. Its gate read that for every connection, and the barred nodes dial many times a second. With 25,000 sockets on the machine the test's process grew to 4 GB, and the test had not ended after five times its usual time. It also assumed that no election is under way at the one moment when it asks for the status, which a stall of a second makes false. CI kept no output, so which of the two it met is not known. | The gate asks the kernel about one socket. Each node must give ten statuses in a row without `no_leader`, within 30 s, and those must also show that the cut holds. |
+| `TestARollbackOutlivesAMemberThatComesBack`, `leaveBehind`, `TestAMemberThatComesBackBringsALargeLayer`, and the two tests in `override_loading_member_test.go` | That a third member has a publish after a second, that a node has started after three, that a signal acts at once, and that a poll sees a node while it loads. | They wait for those states. A node that has loaded unseen is started again. |
+
+The first three still fail with their bugs put back: the fence left out of the ledger's verdicts, the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
