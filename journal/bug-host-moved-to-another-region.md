@@ -1,6 +1,6 @@
 # A host that was moved to another region took its clients backward
 
-**Open.** No fix that keeps the other promises is possible for a client that first meets the host after its move. It is fixed for those that knew it before.
+**Open.** Given up, after two attempts. No fix that keeps the other promises is possible for a client that first meets the host after its move. It is fixed for those that knew it before.
 
 **How it showed.** A host of europe was started again under its name and address, on an empty folder, in a region that was behind.
 A `Host`, a scan and a `Reader` of europe then all got an older version of a row from it.
@@ -37,4 +37,7 @@ So it answers in the second, and Asia has only the older version. Nor can Europe
 
 **Found by** the review that made the list of known bugs, as a lead without a test.
 
-A tester pointed out that an outage is the lesser harm, which speaks for the third row. It has not been tried.
+**What was built, and how it failed.** The third row was built, and so was the same wait for every restarted host, since one that returns to an earlier region with its old folder goes backward too.
+With either, the moved host never gives the older version. But it gives none for as long as the cut lasts, and nor does any of Asia's own hosts that has lost its disk.
+Both of this bug's Go tests failed after waiting four minutes for an answer. So did two tests of plain use, `TestAHostIsRestoredByItsRelaysAlone` and `TestOnlyAHostThatLacksARelayHurriesTheFrontier`, at once.
+Neither was kept: [the same attempts](bug-two-relays-under-one-name.md) have their costs. Give a host a new name and address when you move it to another region.

@@ -1,6 +1,6 @@
 # Two relays under one name can take a host backward
 
-**Open.** No fix that keeps the other promises is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
+**Open.** Given up, after three attempts. No fix that keeps the other promises is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
 
 **How it showed.** A relay whose machine seems gone is started elsewhere under its old name. The old process was only cut off. A host serves rows from the new process,
 restarts, and reaches only the old one and its old sibling. They vouch for older rows, until the bound has passed.
@@ -33,4 +33,14 @@ restarts, and reaches only the old one and its old sibling. They vouch for older
 
 Nothing passes between the two sides, so one of them would have to wait out the bound in the ordinary case too. Every loss of both relays' disks, or every restart of a host in a cut, would then be an outage.
 
-A tester pointed out that an outage is the lesser harm. The catalog could record an id for each relay's folder, and treat a new one as a move. That has not been tried.
+**What was built, and how it failed.** The first two make the host wait, and the third the new relay.
+
+| attempt | the bug | what broke |
+|---|---|---|
+| Every restarted host waits for its frontier to pass its start. Its relays' word no longer restores it. | The test passes, and the argument holds for any folder. | No host can start in a region that is cut off, or while a group has no quorum: `TestAHostIsRestoredByItsRelaysAlone` fails. On a full link each start [takes 227 s for 11](bug-08-fast-restore.md#what-it-cost), and holds back the whole region's hot rows: `TestOnlyAHostThatLacksARelayHurriesTheFrontier` fails. |
+| Only a host whose folder remembers no version waits. | The test passes. A host on an old folder would still go backward. | The same two tests, for every new host and every lost disk. |
+| A relay on a new folder counts as moved. This was tried in the simulation, with the folder's id put into the relay's address. | It becomes the case that is fixed above, unless the folder was copied. | When both relays lost their disks, they waited out the bound before they imported. The host refused for 2.0 to 2.8 s in each of six worlds with a bound of 6 s. Today it refuses in none. |
+
+`TestAHostIsRestoredByItsRelaysAlone` requires an answer from an empty host in a cut, and this bug's test a refusal, so no change to hosts passes both.
+Each attempt turns a plain fault into an outage, to guard against a step that [docs/relays.md](../docs/relays.md#replace-a-relay) forbids. So none was kept.
+That is a choice: the first is sound, and is only the removal of `hostCopy.hasAllThatWasImported`. It is the one to take if that promise is ever withdrawn.
