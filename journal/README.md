@@ -208,6 +208,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 82: [With a narrow way back, a region takes minutes to catch up](bug-82-narrow-way-back.md) (open)
 - 83: [With large dense layers, a region refuses though its link has room](bug-83-large-layers.md) (open)
 - [A stolen relay can hold a linked region with a trickle](bug-a-trickle-from-a-stolen-relay.md) (open)
+- [A newer disk that returned after a restore needed a second override, which then cost rows](bug-accepted-loss-begins-no-era.md)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A parametrized embedding was published with autocast's rounding](bug-autocast-rounds-a-weight.md)
