@@ -46,7 +46,8 @@ func (c cluster) rewrite(r rival, publisher *client.Publisher, reader *client.Re
 // compete lets every row arrive, and lowers the budget. Then it writes and reads the
 // rivals' rows alike, far beyond that, and counts the new versions of each that reach a host.
 func (c cluster) compete(rivals [2]rival) (arrived [2]int) {
-	const warmUp, counted, pause = 1500, 1500, 300 * time.Millisecond
+	// The rivals' rows leave in waves, of about 900 versions each. The count must span several.
+	const warmUp, counted, pause = 1500, 3000, 300 * time.Millisecond
 	publisher, reader, random := c.publisher("trainer"), c.reader("europe"), rand.New(rand.NewPCG(1, 2))
 	var versions [2][]uint64
 	for i, r := range rivals {
@@ -59,11 +60,14 @@ func (c cluster) compete(rivals [2]rival) (arrived [2]int) {
 	}
 	// So thin that it cannot carry all the favoured rows between two rounds, even on a slow machine.
 	c.must(c.SetBudget(c.ctx, "europe", tightBudget/4))
+	c.awaitBudget(c.Origins, "europe", tightBudget/4)
 	for total := -2 * rivalRows; total < warmUp+counted; time.Sleep(pause) { // one round crossed at the old budget
 		for i, r := range rivals {
 			for number, version := range c.rewrite(r, publisher, reader, random).Versions {
-				if version != versions[i][number] {
-					if total++; total > warmUp {
+				if version > versions[i][number] { // a lower one is from a host that is behind the last
+					if total++; total == warmUp {
+						c = c.withNewPatience()
+					} else if total > warmUp {
 						arrived[i]++
 					}
 					versions[i][number] = version
@@ -84,7 +88,9 @@ func TestAFullLinkFavoursWhatIsSaidToMatter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			plan := smallest()
 			plan.Settings = favourSettings
-			if arrived := start(t, plan).compete(rivals); arrived[1] < arrived[0]*3/2 {
+			arrived := start(t, plan).compete(rivals)
+			t.Logf("of the two, %d versions arrived", arrived)
+			if arrived[1] < arrived[0]*3/2 {
 				t.Errorf("%d versions of the favoured rows arrived, and %d of the others", arrived[1], arrived[0])
 			}
 		})

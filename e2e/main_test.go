@@ -122,6 +122,14 @@ func start(t *testing.T, plan local.Plan) cluster {
 	return c
 }
 
+// withNewPatience is for a test that has made progress, and whose work may take longer than patience on a slow machine.
+func (c cluster) withNewPatience() cluster {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	c.t.Cleanup(cancel)
+	c.ctx = ctx
+	return c
+}
+
 func (c cluster) stop() {
 	if err := c.Err(); err != nil {
 		c.t.Error(err)

@@ -134,3 +134,23 @@ Both tests required a guess that [publishes half an update](bug-half-an-update-s
 | `TestARollbackOutlivesAMemberThatComesBack`, `leaveBehind`, `TestAMemberThatComesBackBringsALargeLayer`, and the two tests in `override_loading_member_test.go` | That a third member has a publish after a second, that a node has started after three, that a signal acts at once, and that a poll sees a node while it loads. | They wait for those states. A node that has loaded unseen is started again. |
 
 The first three still fail with their bugs put back: the fence left out of the ledger's verdicts, the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+
+## Two tests that a slow machine could fail
+
+**Not yet checked** by someone who did not write the changes.
+
+`TestAFullLinkFavoursWhatIsSaidToMatter` failed once in CI, whose output was lost. **We could not make it fail,** in 30 runs on crowded cores, some with pauses and up to 57 elections,
+so the cause is not known. The scheduler has not changed since 294155b. The runs showed four ways in which the test could fail a sound system:
+
+| what it assumed | what we saw | now |
+|---|---|---|
+| 1,500 versions are a fair sample. | Rows leave in waves, about 20 s apart. Of the less important rows 314 to 525 were counted, and about 600 fail it. Some stretches of 1,350 just before the count would have failed. | It counts 3,000. |
+| Any other version is a new one. | A reader asks three hosts, and in one run 54 versions were older than the last. Such counts end the warm-up early. | Only a higher one counts. |
+| All origin nodes have the low budget when status shows it. | Nothing, but a node that lacked it would end the warm-up early too. | It asks each. |
+| It ends within `patience`, which is meant only for hangs. | With all nodes paused half of the time it took three minutes of the four. | That begins again when the count does. |
+
+The ratio that it requires, the rows, the seed, the budget and the warm-up are the same. It takes 35 s longer. With weights and importance ignored, both cases fail, at 1,551 to 1,508 and 1,544 to 1,466.
+With them, the counts were 2,711 to 307 and 2,133 to 888.
+
+`TestKeyUpdatesFromAStolenHostFolderDoNotHangTheOrigin` ran out of `patience` on a busy machine, with a healthy origin: each of its nine rounds took 30 to 50 s.
+That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. We did not put its bug back.
