@@ -78,7 +78,15 @@ func (m *member) apply(message *raftpb.Message) {
 	}
 	entries := message.Entries
 	waiting := make([]func(uint64, error), len(entries))
+	// A seal shows that an entry is whole, but not that it is the right one: a flipped pointer may lead to another.
+	// So each is held to the log's own record of its place. A follower that skipped one would not know.
+	logged := make([]wal.Entry, len(entries))
 	for i, e := range entries {
+		logged[i] = m.storage.record(m.handed.Index + 1)
+		if l := logged[i]; l.Index != e.GetIndex() || l.Term != e.GetTerm() || l.Type != e.GetType() {
+			m.node.fail(errDamagedEntry)
+			return
+		}
 		m.handed = position{e.GetTerm(), e.GetIndex()}
 		if e.GetType() == raftpb.EntryConfChange {
 			m.applyRoster()
@@ -90,10 +98,10 @@ func (m *member) apply(message *raftpb.Message) {
 	m.onMachine(func(now time.Duration) {
 		for i, e := range entries {
 			// Raft logs an empty entry at the start of a term, and in place of a change of members that it is not ready for.
-			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+			if l := logged[i]; l.Type != raftpb.EntryNormal && e.GetType() != raftpb.EntryNormal || l.Length == 0 && len(e.Data) == 0 {
 				continue
 			}
-			if result, err := m.applyEntry(now, e.Data); waiting[i] != nil {
+			if result, err := m.applyEntry(now, e.Data, logged[i]); waiting[i] != nil {
 				waiting[i](result, err)
 			}
 		}
@@ -101,11 +109,11 @@ func (m *member) apply(message *raftpb.Message) {
 }
 
 // applyEntry runs on the machine's lane.
-func (m *member) applyEntry(now time.Duration, data []byte) (uint64, error) {
-	if entry, intact := Unseal(data); intact {
+func (m *member) applyEntry(now time.Duration, data []byte, logged wal.Entry) (uint64, error) {
+	if _, entry := cutSeal(data); logged.Matches(entry) {
 		result, err := m.machine.Apply(now, entry)
 		// A refusal may be of a bit that flipped meanwhile, and then the other members have not refused.
-		if err == nil || isIntact(data) {
+		if err == nil || logged.Matches(entry) {
 			return result, err
 		}
 	}

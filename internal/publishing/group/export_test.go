@@ -75,3 +75,16 @@ func (m Message) WithFlippedEntry(random *rand.Rand) Message {
 
 // Withheld reports whether the node's member of a group would feed no region if it led.
 func (n *Node) Withheld(group int) bool { return n.groups[group].member.withheld() }
+
+// MisplaceCachedEntry does to the newest entry that each member has in memory what a flipped pointer may. Every seal stays whole.
+func (n *Node) MisplaceCachedEntry(random *rand.Rand) {
+	n.eachMember(func(m *member) {
+		cache := m.storage.cache
+		if len(cache) == 0 || m.leadership != nil || cache[len(cache)-1].GetType() != raftpb.EntryNormal || len(cache[len(cache)-1].Data) == 0 {
+			return
+		}
+		e := proto.CloneOf(cache[len(cache)-1])
+		e.Data = [][]byte{nil, make([]byte, len(e.Data)), Seal([]byte{0})}[random.IntN(3)]
+		cache[len(cache)-1] = e
+	})
+}

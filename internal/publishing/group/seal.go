@@ -22,7 +22,7 @@ import (
 //	sending     the message is dropped, and so is the cache, so that the next is read from the disk
 //	receiving   the message is dropped, and Raft sends it again
 //	logging     the node stops before the write, and comes back without the entry, which it had not acknowledged
-//	applying    the machine is damaged, and is loaded again from the checkpoint and the log on disk
+//	applying    the log's checksum is used. The machine is damaged, and is loaded again from the checkpoint and the log on disk
 //
 // On disk the log's own checksum takes over, and in a message the seals follow the entries.
 // So a release that knows no seals can read both.

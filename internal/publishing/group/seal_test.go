@@ -44,3 +44,18 @@ func TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerSkipsNoEntryWhosePointerFlipped(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.forged = true
+		for range 5 {
+			for range 20 {
+				if m := w.anyMachine(); m.process != nil {
+					m.process.node.MisplaceCachedEntry(w.random)
+				}
+				w.run(10 * time.Millisecond)
+			}
+			w.run(8 * time.Second)
+		}
+	})
+}

@@ -46,6 +46,14 @@ func (s *storage) Term(index uint64) (uint64, error) {
 	return s.entries[index-s.base.Index-1].Term, nil
 }
 
+// record returns what the log has noted of the entry at an index, or zero.
+func (s *storage) record(index uint64) wal.Entry {
+	if index <= s.base.Index || index > s.last().Index {
+		return wal.Entry{}
+	}
+	return s.entries[index-s.base.Index-1]
+}
+
 func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.base.Index {
 		return nil, raft.ErrCompacted

@@ -30,3 +30,38 @@ func TestALedgerThatMissedAnEntryVouchesForNothing(t *testing.T) {
 		t.Error("it is still damaged after a reset")
 	}
 }
+
+// A member that took such a flip for the truth would skip publishes that the others apply, and go on as if it were whole.
+func TestAFlipInTheRecordOfWritersHasALedgerReload(t *testing.T) {
+	flips := map[string]func(ws *writers, w *writer){
+		"epoch":       func(_ *writers, w *writer) { w.Epoch ^= 2 },
+		"name":        func(_ *writers, w *writer) { w.Name[0] ^= 1 },
+		"overridden":  func(_ *writers, w *writer) { w.Overridden = true },
+		"sequence":    func(_ *writers, w *writer) { w.Recent[0].Sequence ^= 64 },
+		"fingerprint": func(_ *writers, w *writer) { w.Recent[0].Fingerprint ^= 1 },
+		"version":     func(_ *writers, w *writer) { w.Recent[0].Version ^= 1 },
+		"forgotten":   func(ws *writers, _ *writer) { ws.forgottenEpoch ^= 1 << 62 },
+		"key":         func(ws *writers, w *writer) { delete(ws.byName, "trainer"); ws.byName["urainer"] = w },
+	}
+	uses := map[string]func(f fixture){
+		"a publish": func(f fixture) { f.apply(stamp(1, 2), 2, group.ErrNotLeader) },
+		"an open":   func(f fixture) { f.apply(stamp(2, 0), 0, group.ErrNotLeader) },
+	}
+	for where, flip := range flips {
+		if where != "key" { // an image holds no keys
+			uses["an image"] = func(f fixture) { _ = f.Freeze().Save(io.Discard) }
+		}
+		for what, use := range uses {
+			t.Run(where+" before "+what, func(t *testing.T) {
+				f := newFixture(t)
+				f.apply(stamp(1, 0), 0, nil)
+				f.apply(stamp(1, 1), 1, nil)
+				flip(f.writers, f.writers.byName["trainer"])
+				if use(f); !f.Poll(0).Damaged {
+					t.Error("it does not ask to be reloaded")
+				}
+			})
+		}
+		delete(uses, "an image")
+	}
+}

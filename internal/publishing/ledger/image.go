@@ -56,6 +56,9 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
 	frozen.Lineage = l.refusals.Save()
+	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
+		l.MarkDamaged()
+	}
 	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
 }
 
@@ -70,6 +73,10 @@ func (m *image) Save(w io.Writer) error {
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
 	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
+	if slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
+		m.ledger.MarkDamaged()
+		return group.ErrMemory
+	}
 	for i := 0; i < len(m.copies) && err == nil; i++ {
 		err = writeSection(w, func(w io.Writer) error {
 			frontier, err := m.copies[i].Save(w)
@@ -105,7 +112,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
-	l.writers.forgottenEpoch = saved.ForgottenEpoch
+	l.writers.setForgottenEpoch(saved.ForgottenEpoch)
 	l.record(saved.Catalog)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {

@@ -203,6 +203,10 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	if kind == kindPublish && xxh3.Hash(p.rows) != p.Fingerprint {
 		return 0, batch.ErrDamaged
 	}
+	if len(p.writer) > 0 && !l.writers.sound(p.writer) {
+		l.MarkDamaged()
+		return 0, group.ErrNotLeader // the entry will be applied after the reload
+	}
 	if p.rescue && l.changes.Written > row.Version(p.After) {
 		return 0, errOvertaken
 	}
@@ -216,6 +220,10 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		}
 	default:
 		version, err = l.writers.admit(p, next)
+	}
+	if len(p.writer) > 0 && !l.writers.sound(p.writer) { // a bit may have flipped meanwhile, or in a writer that was pushed out
+		l.MarkDamaged()
+		return 0, group.ErrNotLeader
 	}
 	if err != nil {
 		return 0, err

@@ -47,7 +47,9 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 		flags = binary.LittleEndian.Uint64(body[24:])
 	}
 	if flags&fencesWriters != 0 {
-		l.writers.fenceAll()
+		if l.writers.fenceAll(); l.writers.damaged() {
+			l.MarkDamaged()
+		}
 	}
 	version := l.version.NextEra(wall)
 	for version.Era() <= era {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"container/list"
 	"encoding/binary"
@@ -47,7 +48,23 @@ type writer struct {
 
 	// place is where it stands in its queue.
 	place *list.Element
+	// sum covers all that is saved.
+	sum uint64
 }
+
+func (w *writer) checksum() uint64 {
+	var room [2 << 10]byte
+	record := append(binary.LittleEndian.AppendUint64(room[:0], w.Epoch), w.Name...)
+	record = strconv.AppendBool(record, w.Overridden)
+	for _, r := range w.Recent {
+		for _, word := range [...]uint64{r.Sequence, r.Fingerprint, uint64(r.Version)} {
+			record = binary.LittleEndian.AppendUint64(record, word)
+		}
+	}
+	return xxh3.HashSeed(record, uint64(w.Active))
+}
+
+func (w *writer) damaged() bool { return w.sum != w.checksum() }
 
 type receipt struct {
 	Sequence, Fingerprint uint64
@@ -58,16 +75,40 @@ type receipt struct {
 //
 // Invariant: each is in one queue, publishers if it has a receipt and otherwise unused,
 // and both queues are in order of Active.
+//
+// A member with a flipped bit here would refuse what the others apply, or apply what they refuse, and not know.
+// So each writer has a checksum, and the rest is held twice.
 type writers struct {
 	byName             map[string]*writer
 	publishers, unused list.List
 	// forgottenEpoch is the highest epoch of any writer that was pushed out.
 	forgottenEpoch uint64
+
+	names              map[string]bool
+	forgottenEpochCopy uint64
+	// flipped says that damage has been seen, in a record that may have been replaced since.
+	flipped bool
+}
+
+// sound reports whether what is known of a name, be it nothing, can be trusted.
+func (ws *writers) sound(name []byte) bool {
+	w := ws.byName[string(name)]
+	ws.flipped = ws.flipped || ws.names[string(name)] != (w != nil) || w != nil && (w.damaged() || !bytes.Equal(w.Name, name))
+	return !ws.damaged()
+}
+
+// damaged leaves out the records that nothing has used.
+func (ws *writers) damaged() bool {
+	return ws.flipped || ws.forgottenEpoch != ws.forgottenEpochCopy || len(ws.names) != len(ws.byName) || len(ws.names) != ws.publishers.Len()+ws.unused.Len()
+}
+
+func (ws *writers) setForgottenEpoch(epoch uint64) {
+	ws.forgottenEpoch, ws.forgottenEpochCopy = epoch, epoch
 }
 
 // newWriters returns the writers that were saved, which must be in order of activity.
 func newWriters(saved []writer) *writers {
-	ws := &writers{byName: map[string]*writer{}}
+	ws := &writers{byName: map[string]*writer{}, names: map[string]bool{}}
 	for _, w := range saved {
 		ws.remember(&w)
 	}
@@ -89,17 +130,19 @@ func (ws *writers) remember(w *writer) {
 	queue, limit := ws.queueOf(w)
 	if queue.Len() == limit {
 		oldest := queue.Front().Value.(*writer)
-		ws.forgottenEpoch = max(ws.forgottenEpoch, oldest.Epoch)
+		ws.setForgottenEpoch(max(ws.forgottenEpoch, oldest.Epoch))
 		ws.forget(oldest)
 	}
-	w.place = queue.PushBack(w)
-	ws.byName[string(w.Name)] = w
+	w.place, w.sum = queue.PushBack(w), w.checksum()
+	ws.byName[string(w.Name)], ws.names[string(w.Name)] = w, true
 }
 
 func (ws *writers) forget(w *writer) {
+	ws.flipped = ws.flipped || w.damaged()
 	queue, _ := ws.queueOf(w)
 	queue.Remove(w.place)
 	delete(ws.byName, string(w.Name))
+	delete(ws.names, string(w.Name))
 }
 
 func (ws *writers) open(p publish, version row.Version) error {
@@ -148,7 +191,9 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 // fenceAll ends every writer's epoch. Each must be opened in a later one.
 func (ws *writers) fenceAll() {
 	for _, w := range ws.byName {
+		ws.flipped = ws.flipped || w.damaged()
 		w.Overridden = true
+		w.sum = w.checksum()
 	}
 }
 
@@ -175,16 +220,8 @@ func (ws *writers) list() []writer {
 
 // digest sums up, in no order, all that decides whether a known writer's publish is fenced, a retry or new.
 func (ws *writers) digest() (sum uint64) {
-	var record []byte
 	for _, w := range ws.byName {
-		record = append(binary.LittleEndian.AppendUint64(record[:0], w.Epoch), w.Name...)
-		record = strconv.AppendBool(record, w.Overridden)
-		for _, r := range w.Recent {
-			for _, word := range [...]uint64{r.Sequence, r.Fingerprint, uint64(r.Version)} {
-				record = binary.LittleEndian.AppendUint64(record, word)
-			}
-		}
-		sum += xxh3.HashSeed(record, uint64(w.Active))
+		sum += w.checksum()
 	}
 	return sum
 }
