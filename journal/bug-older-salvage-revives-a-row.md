@@ -5,7 +5,7 @@ The disk that had both came back, was merged, and its folder was removed. Import
 
 **Cause.** For both rows the origin already agreed with the disk, so the merge wrote nothing. They still looked untouched since the fork, and any change of the lost history beats such a row.
 
-**Fix.** A merge or import also publishes a row that the lost history changed back to what the origin has (`Judgement.ChangedBack`). A later salvage finds that it came from a rescue, and leaves it in doubt.
+**Fix.** A merge or import also publishes a row that the lost history changed back to what the origin has (`Judgement.ChangedBack`). A later salvage finds that it came from a rescue, and [is judged against that](bug-second-salvage.md).
 
 **Test.** `TestAnOlderSalvageUndoesNothingThatAReturningDiskKnew`.
 

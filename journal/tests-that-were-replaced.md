@@ -154,3 +154,7 @@ With them, the counts were 2,711 to 307 and 2,133 to 888.
 
 `TestKeyUpdatesFromAStolenHostFolderDoNotHangTheOrigin` ran out of `patience` on a busy machine, with a healthy origin: each of its nine rounds took 30 to 50 s.
 That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. We did not put its bug back.
+## A second salvage (not yet checked)
+
+`TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
+It now logs that version first, as a leader [does](bug-second-salvage.md). Its assertion is the same.

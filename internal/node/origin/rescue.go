@@ -80,6 +80,11 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	if err != nil || lost.Len() == 0 {
 		return response, err
 	}
+	if request.Highest != 0 {
+		if _, err := o.proposeAndWait(ctx, number, sourcesEntry(row.Version(judgedAt), request, salvaged, lost)); err != nil {
+			return nil, err
+		}
+	}
 	entry, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
 	if err == nil {
 		entry, err = sealRescue(entry, row.Version(judgedAt), request, salvaged, lost)
@@ -88,6 +93,26 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		_, err = o.proposeAndWait(ctx, number, entry)
 	}
 	return response, err
+}
+
+// sourcesEntry returns the entry that records the salvaged version of each lost row.
+func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, salvaged, lost batch.Batch) []byte {
+	var rows []row.Row
+	for i := range salvaged.Len() { // both are in one order
+		if len(rows) < lost.Len() && lost.ID(len(rows)) == salvaged.ID(i) {
+			rows = append(rows, row.Row{Key: lost.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i])})
+		}
+	}
+	return ledger.SourcesEntry(judgedAt, lost.Table, rows, positionOf(request))
+}
+
+// positionOf returns how far the salvaged copies had got, and by which history.
+func positionOf(request *freshetv1.RescueRequest) history.Position {
+	from := history.Position{Highest: row.Version(request.Highest)}
+	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
+		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
+	}
+	return from
 }
 
 // sealRescue seals the entry that publishes the lost rows, and then follows them back to the request's checksum.
@@ -104,11 +129,7 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 	for i := range rows {
 		rows[i] = row.Row{Key: salvaged.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i]), Value: salvaged.Value(i)}
 	}
-	from := history.Position{Highest: row.Version(request.Highest)}
-	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
-		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
-	}
-	judgements, ok := view.Judge(salvaged.Table, rows, from)
+	judgements, ok := view.Judge(salvaged.Table, rows, positionOf(request))
 	response, lost := &freshetv1.RescueResponse{}, batch.Batch{Table: salvaged.Table}
 	if !ok {
 		return nil, lost, group.ErrNotLeader

@@ -48,6 +48,7 @@ type summary struct {
 	// Changes and LeftAlone are nil in the images of earlier releases.
 	Changes   *changes
 	LeftAlone *leftAloneRecord
+	Rescued   []rescueSources `json:",omitempty"`
 }
 
 // Freeze is part of group.Machine.
@@ -55,6 +56,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
+	frozen.Rescued = l.rescued.save()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -110,6 +112,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setVersion(saved.Version)
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
+	l.rescued.load(saved.Rescued)
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)

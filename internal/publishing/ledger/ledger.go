@@ -70,8 +70,9 @@ type Ledger struct {
 	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
-	// leftAlone and changes are read off the lane by a rescue.
+	// leftAlone, rescued and changes are read off the lane by a rescue.
 	leftAlone leftAlone
+	rescued   rescued
 	changes   changes
 	changesMu sync.Mutex
 	// grids is used in group 0 only.
@@ -121,6 +122,7 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.missedEntry.Store(false)
 	l.setChanges(changes{})
 	l.leftAlone.load(leftAloneRecord{})
+	l.rescued.load(nil)
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
@@ -177,6 +179,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return 0, l.applyWitness(now, body)
 	case kindKey:
 		return 0, l.applyKey(body)
+	case kindSources:
+		return 0, l.rescued.announce(body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -241,6 +245,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		l.issue(next)
 		l.setChanges(l.changes.afterPublish(next, p))
 		l.leftAlone.note(next, p, l.unchanged.Positions)
+		l.rescued.note(next, p)
 		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])

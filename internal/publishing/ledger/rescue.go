@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -171,6 +172,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	defer l.swapping.RUnlock()
 	judgements, forks := make([]Judgement, len(salvaged)), map[int]row.Version{}
 	alone := l.leftAlone.of(table)
+	earlier := sync.OnceValue(func() map[row.Key]earlierRescue { return l.rescued.of(table, salvaged, from) })
 	for n, r := range salvaged {
 		i, ok := l.copyOf(partition.Of(r.Key, l.shape.Partitions))
 		if !ok || v.incarnation != l.incarnation {
@@ -182,7 +184,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		if _, known := forks[i]; !known {
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 		}
-		judgements[n] = l.currentChanges().judge(rows, table, alone, r, forks[i])
+		judgements[n] = l.currentChanges().judge(rows, table, alone, earlier, r, forks[i])
 		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
 			// An import leaves no trace in the rows that it found right, or rightly absent.
 			if c.Imported > forks[i] {
@@ -207,7 +209,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	return judgements, true
 }
 
-func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salvaged row.Row, fork row.Version) Judgement {
+func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, fork row.Version) Judgement {
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
 	if version := alone.last[salvaged.Key]; value != nil && version > changed {
 		changed, exact = version, true
@@ -225,6 +227,20 @@ func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, salva
 	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
 		judgement.Verdict, judgement.ChangedSinceFork = Lost, changed > fork
 	case salvaged.Version <= fork, exact && isLater(changed, salvaged.Version):
+		judgement.Verdict = Superseded
+	}
+	if changed <= fork || judgement.Verdict != Doubtful && judgement.Verdict != Same {
+		return judgement
+	}
+	// An earlier rescue may have brought the row back from the same history. Unless it has changed since, the newer of the two stands.
+	rescue := earlier()[salvaged.Key]
+	unchanged := rescue.at == changed && (value == nil || alone.forgotten < changed)
+	switch newer := unchanged && salvaged.Version > rescue.source; {
+	case judgement.Verdict == Same:
+		judgement.ChangedBack = judgement.ChangedBack || newer
+	case newer:
+		judgement.Verdict = Lost
+	case salvaged.Version < rescue.source:
 		judgement.Verdict = Superseded
 	}
 	return judgement

@@ -1,18 +1,17 @@
 package ledger
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // One region had the row's first lost change, and another its second.
 func TestASecondSalvageIsJudgedAgainstTheFirst(t *testing.T) {
-	if knownbug.StillFails(t, "the newer row of a second salvage is not taken") {
-		return
-	}
 	f := newFixture(t)
 	f.mustApply(TermEntry(3), nil)
 	fork := f.mustApply(changeOfRow(noon, 1, 1))
@@ -20,9 +19,103 @@ func TestASecondSalvageIsJudgedAgainstTheFirst(t *testing.T) {
 	lost := f.history.At(second.Version)
 	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
 	judgedAt := f.mustApply(OpenEntry(noon.Add(time.Minute), Stamp{}))
+	had := fork.Next(noon.Add(time.Second))
+	f.mustApply(SourcesEntry(judgedAt, table, []row.Row{{Key: second.Key, Version: had}}, lost.At(had)), nil)
 	first, err := changeOfRow(noon.Add(time.Minute), 1, 2)
 	f.mustApply(AsRescue(first, judgedAt), err)
 	if got, ok := f.View().Judge(table, []row.Row{second}, lost); !ok || got[0].Verdict != Lost {
 		t.Errorf("the newer row of a second salvage is not taken: %v, %v", got, ok)
+	}
+}
+
+func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
+	const id, rescuedValue = 1, 5
+	later := noon.Add(time.Hour)
+	start := newFixture(t)
+	start.mustApply(TermEntry(3), nil)
+	fork := start.mustApply(changeOfRow(noon, id, 1))
+	older, source, newer := fork.Next(noon.Add(time.Second)), fork.Next(noon.Add(2*time.Second)), fork.Next(noon.Add(3*time.Second))
+	lost := start.history.Begin(history.Term{ID: 5, After: fork})
+	another := start.history.Begin(history.Term{ID: 6, After: fork})
+
+	announce := func(f fixture) {
+		f.mustApply(SourcesEntry(f.version, table, []row.Row{{Key: table.Key(id), Version: source}}, lost.At(source)), nil)
+	}
+	publish := func(value byte) func(fixture) {
+		return func(f fixture) {
+			entry, err := changeOfRow(later, id, value)
+			f.mustApply(AsRescue(entry, f.version), err)
+		}
+	}
+	write := func(value byte) func(fixture) {
+		return func(f fixture) {
+			entry, err := changeOfRow(later, id, value)
+			f.mustApply(WithFlags(entry, SkipUnchanged), err)
+		}
+	}
+	reload := func(f fixture) {
+		var image bytes.Buffer
+		if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	dropTombstones := func(f fixture) {
+		for _, held := range f.copies {
+			held.Partition.DropTombstones(held.Partition.Rows.Table(table), row.Range{}, f.version)
+		}
+	}
+	forget := func(f fixture) {
+		f.mustApply(SourcesEntry(f.version, table, make([]row.Row, maxRescued), lost.At(source)), nil)
+	}
+	override := func(f fixture) {
+		f.mustApply(changeOfRow(later, id+1, 1))
+		f.mustApply(OverrideEntry(later, 8, 0), nil)
+	}
+	open := func(stamp Stamp) func(fixture) { return func(f fixture) { f.mustApply(OpenEntry(later, stamp)) } }
+	take := publish(rescuedValue)
+	type steps = []func(fixture)
+	for name, c := range map[string]struct {
+		since       steps
+		second      history.Position
+		value       byte
+		want        Verdict
+		changedBack bool
+	}{
+		"newer":                            {steps{announce, reload, take, reload}, lost.At(newer), 9, Lost, false},
+		"older":                            {steps{announce, take, reload}, lost.At(older), 9, Superseded, false},
+		"a newer delete":                   {steps{announce, take}, lost.At(newer), 0, Lost, false},
+		"an older delete":                  {steps{announce, take}, lost.At(older), 0, Superseded, false},
+		"the same salvage again":           {steps{announce, take}, lost.At(source), rescuedValue, Same, false},
+		"newer, with the same bytes":       {steps{announce, take}, lost.At(newer), rescuedValue, Same, true},
+		"newer than a delete":              {steps{announce, publish(0)}, lost.At(newer), 9, Lost, false},
+		"older than a forgotten delete":    {steps{announce, publish(0), dropTombstones}, lost.At(older), 9, Superseded, false},
+		"written since":                    {steps{announce, take, write(7)}, lost.At(newer), 9, Superseded, false},
+		"given its own bytes since":        {steps{announce, take, write(rescuedValue)}, lost.At(newer), 9, Superseded, false},
+		"deleted since, and that is gone":  {steps{announce, publish(0), write(7), write(0), dropTombstones}, lost.At(newer), 9, Doubtful, false},
+		"an import has begun since":        {steps{announce, take, open(Stamp{Writer: ImportMark, Epoch: 1 << 62})}, lost.At(newer), 9, Doubtful, false},
+		"older, after another override":    {steps{announce, take, override}, lost.At(older), 9, Superseded, false},
+		"newer, after another override":    {steps{announce, take, override}, lost.At(newer), 9, Doubtful, false},
+		"newer, of another history":        {steps{announce, take}, another.At(newer), 9, Doubtful, false},
+		"older, of another history":        {steps{announce, take}, another.At(older), 9, Doubtful, false},
+		"raised by a lost override":        {steps{announce, take}, lost.Begin(history.Term{ID: 9, After: source}).At(source.NextEra(later)), 9, Doubtful, false},
+		"the announced rescue was not run": {steps{announce, open(Stamp{}), take}, lost.At(older), 9, Doubtful, false},
+		"too many were rescued since":      {steps{announce, take, forget}, lost.At(newer), 9, Doubtful, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustApply(TermEntry(3), nil)
+			f.mustApply(changeOfRow(noon, id, 1))
+			f.mustApply(OverrideEntry(later, 7, 0), nil)
+			for _, step := range c.since {
+				step(f)
+			}
+			salvaged := row.Row{Key: table.Key(id), Version: c.second.Highest}
+			if c.value != 0 {
+				salvaged.Value = []byte{c.value, 0, 0, 0}
+			}
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, c.second); !ok || got[0].Verdict != c.want || got[0].ChangedBack != c.changedBack {
+				t.Errorf("got %+v, %v, want %v", got, ok, c.want)
+			}
+		})
 	}
 }
