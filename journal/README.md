@@ -280,7 +280,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
-- [The rows of a damaged member's log can be removed beside two restored members](bug-orphan-with-unnamed-terms.md) (open)
+- [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)

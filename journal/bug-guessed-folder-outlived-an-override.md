@@ -18,3 +18,5 @@ Once that entry had been trimmed, or if the member began from a snapshot, only t
 
 **Left.** The folder still stays after an override if the ids are nowhere: the log has not been trimmed by this release, or its records are damaged as well as the checkpoint,
 or a start on a nearly full disk trimmed a term's first entry before any round recorded it. Nothing changes unless the operator takes the rows, and docs/origin.md says when not to.
+That the folder stays is no fault. Without the ids, the node has the same files and hears the same whether the group kept its log or another with the same numbers, and in the second case the folder [is the last copy](bug-orphan-with-unnamed-terms.md).
+It blocks nothing, and each such folder takes a damaged disk.

@@ -22,4 +22,4 @@ A stamped publish is never sure: its writer may have been fenced before the log 
 **Not built.** The override could append such a log to the survivor's. But that needs the two to meet, and a survivor that was down for a minute is usually further behind than a log reaches.
 
 **Left.** Rows that only the damaged bytes, or the rest of a damaged checkpoint, had are not read. Such a row is lost only if both disks that had it have failed, and the operator has accepted the loss by an override.
-Terms whose ids are lost are compared by number and era, which is [an open bug](bug-orphan-with-unnamed-terms.md).
+If the ids of its terms are lost, [nothing proves](bug-orphan-with-unnamed-terms.md) that the group has a log.

@@ -5,6 +5,7 @@ package group
 // member is given up, with a record of the log's terms. Once the group proves to have that log, they are of no more use.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func (g *group) orphanOf(groups map[int]*wal.Group, saved imageHeader, read func
 	stored := groups[g.number]
 	_ = json.Unmarshal(stored.Bootstrap, &first) // a damaged log may have lost it
 	if trimmed := groups[trimmedGroups+g.number]; trimmed != nil && json.Unmarshal(trimmed.Bootstrap, &later) == nil &&
-		later.ID == first.ID && later.Base.Index > first.Base.Index {
+		later.ID == cmp.Or(first.ID, saved.Member) && later.Base.Index > first.Base.Index { // or else it is an earlier member's
 		first = later
 	}
 	log := orphanLog{
@@ -188,9 +189,8 @@ func (n *Node) Covers(group int, terms []byte) bool {
 	if m == nil || !m.admitted || json.Unmarshal(terms, &orphan) != nil || orphan.Log == nil || len(orphan.Log.Runs) == 0 {
 		return false
 	}
-	// If the ids of its terms were lost with the checkpoint, and the log has no record of them, their numbers must do.
-	// But an override uses those again.
+	// Numbers prove nothing: a restore or an override uses them again. So it takes a term's id, or a log that is known from its very start.
 	first := orphan.Log.Runs[0]
-	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed
-	return (named || orphan.Era == m.roster.Era) && m.outline.upTo(min(m.hard.Commit, m.outline.Last)).covers(orphan.Log)
+	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed || first.First == founding.Index && orphan.Era == m.roster.Era
+	return named && m.outline.upTo(min(m.hard.Commit, m.outline.Last)).covers(orphan.Log)
 }

@@ -6,15 +6,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The orphan is from the middle of term 5, and the ids of its terms went with its checkpoint.
 // The other two members went back to a backup, and have got further in a term 5 of their own.
 func TestAnOrphanWithUnnamedTermsIsNotCoveredByAnotherHistory(t *testing.T) {
-	if knownbug.StillFails(t, "its rows would be removed") {
-		return
-	}
 	stored := &wal.Group{State: wal.State{Commit: 100}, Entries: []wal.Entry{{Term: 5, Index: 100, Type: raftpb.EntryNormal, Length: 4}}}
 	g := &group{}
 	orphan, err := g.orphanOf(map[int]*wal.Group{g.number: stored}, imageHeader{}, func(wal.Entry) ([]byte, error) { return []byte("lost"), nil }, true).orphan(func([]byte) bool { return false })
