@@ -268,7 +268,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
 - [A drop that the origin had lost was undone in silence](bug-lost-drop-passed-over.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
-- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
+- [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)

@@ -23,7 +23,6 @@ A thief has weight 1, and can give no honest relay any. A log with no key may be
 
 **Cost.** A seal is 36 bytes. News goes at once, and then a connection rests for 250 ms, or for as long as keeps seals to 0.5% of its share, up to 30 s. A relay syncs one more small file each second.
 There are new fields in claims, a new kind of log entry and a new part of a group's image, all of which an earlier release skips. An origin's folders and backups now hold a secret, with which one could halt it.
-Rows can be ahead of the last seal by that rest. A backup that is younger than that stops the regions that are ahead of it, as before, but halts the group only if its folders [show that they are copies](bug-only-witness-out-of-reach.md).
-So too for what was published while a node of the earlier release led a group that had a key. Both are [an open bug](bug-marks-without-seals.md). A thief can still halt a group that has not published since the upgrade, or whose leader or sibling is of the earlier release.
+Rows could be ahead of the last seal by that rest, or have none from a leader of the earlier release. Both were [a bug](bug-marks-without-seals.md). A thief can still halt a group that has not published since the upgrade, or while an origin node or its sibling is of the earlier release.
 
 **Not chosen.** A MAC on each mark would cost bytes for each partition, and a signature that relays could check 64 more. Counting only relays that the origin feeds itself would leave one witness where one relay imports all of a group.

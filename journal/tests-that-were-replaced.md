@@ -158,3 +158,8 @@ That now begins again after each round. The limits that show a hang, of 8, 10 an
 
 `TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
 It now logs that version first, as a leader [does](bug-second-salvage.md). Its assertion is the same.
+
+## Marks without seals (not yet checked)
+
+`TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup` was expected to fail. It wrote two relays' claims by hand, and they were those of a thief and its sibling, which `TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay` forbids to halt a group.
+The [fix](bug-marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.

@@ -58,11 +58,24 @@ func (n *Node) claimHooks() replica.PeerHooks {
 				frame.Claims, relay.lacked = &wire.Claims{Claims: relay.lacked}, nil
 			}
 			t.mu.Unlock()
-			if relay != nil && n.options.Seal != nil && !peer.Removed() {
-				peer.WriteSeals(turn, frame, func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.heard) })
+			if n.options.Seal != nil {
+				peer.PromiseSeals(frame)
 			}
+			peer.WriteSeals(turn, frame, n.sealsFor(peer))
 		},
+		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.sealsFor(peer)) },
 	}
+}
+
+// sealsFor gives a relay none until it has made its claims.
+func (n *Node) sealsFor(peer *replica.Peer) replica.NewestSeals {
+	n.testimonies.mu.Lock()
+	relay := n.testimonies.byPeer[peer]
+	n.testimonies.mu.Unlock()
+	if relay == nil || n.options.Seal == nil || peer.Removed() {
+		return nil
+	}
+	return func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.heard) }
 }
 
 func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Frame) {

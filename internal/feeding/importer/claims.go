@@ -107,15 +107,16 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			delete(c.sent, peer)
 		},
 		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
-			n.PassOnSeals(peer, turn, frame)
+			peer.WriteSeals(turn, frame, n.SealsToPassOn(peer))
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if peer.Remote.Role == replica.Origin && frame.Ping != 0 && c.sent[peer] != c.news && !peer.Closed() {
 				frame.Claims, c.sent[peer] = c.latest, c.news
 			}
 		},
+		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.SealsToPassOn(peer)) },
 		ReadHeader: func(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
-			n.KeepSeals(now, peer, frame.Claims.GetSeals())
+			n.KeepSeals(now, peer, frame.Claims)
 			if peer.Remote.Role == replica.Origin {
 				for _, lacked := range frame.Claims.GetClaims() {
 					n.setAside(lacked)

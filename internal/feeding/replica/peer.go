@@ -50,8 +50,9 @@ type Peer struct {
 	stalled, unstalled bool
 	// Only Tick uses this. It is a little after the peer last fed this node, so that its verdicts outlast the handover that they cause.
 	believedUntil time.Duration
-	// Only Receive uses this.
+	// Only Receive uses these. makesSeals says that the remote is an origin node, and has said so.
 	dispatcher Dispatcher
+	makesSeals bool
 	// Only Next uses these.
 	scratch     feed.Scratch
 	catalogSent *signedCatalog
@@ -226,7 +227,14 @@ func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
 	}
 }
 
-func (p endpoint) WriteTrailer(frame *wire.Frame) { p.writeCatalog(frame) }
+func (p endpoint) WriteTrailer(frame *wire.Frame) {
+	p.writeCatalog(frame)
+	for _, hooks := range p.node.hooks.Peers {
+		if hooks.WriteTrailer != nil {
+			hooks.WriteTrailer(p.Peer, frame)
+		}
+	}
+}
 
 func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
 	if frame.Offer != nil {

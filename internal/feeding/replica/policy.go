@@ -80,5 +80,7 @@ type PeerHooks struct {
 	// HasNews reports whether WriteHeader has something to say that should not wait for the next ping.
 	HasNews     func(peer *Peer) bool
 	WriteHeader func(peer *Peer, turn mux.Turn, frame *wire.Frame)
-	ReadHeader  func(now time.Duration, peer *Peer, frame *wire.Frame)
+	// WriteTrailer sees the frame's rows.
+	WriteTrailer func(peer *Peer, frame *wire.Frame)
+	ReadHeader   func(now time.Duration, peer *Peer, frame *wire.Frame)
 }

@@ -2,21 +2,26 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // A relay believes the marks and rows of any relay that feeds it. So they cannot show the origin that it has lost
 // publishes: one liar could make many relays say so. Each group's leader therefore sends every relay its newest version
 // under a seal, and relays pass seals on to the relays that they feed, which may be cut off from the origin.
 // A relay cannot check a seal. It only keeps it, and hands it back with its claims; see package lineage.
+//
+// Invariant: a relay that says it keeps seals has one for every row and mark. So no frame has those without their
+// seal, and a relay that has met an origin node which makes none does not say so, until it has had a later seal.
 
 const (
-	// A sender tells of news at once, and then rests for sealRest, or for long
+	// Of news that no row or mark brings, a sender tells at once. It then rests for sealRest, or for long
 	// enough that seals of sealBytes take one part in sealsShare of the connection.
 	sealRest   = 250 * time.Millisecond
 	sealBytes  = 36
@@ -39,7 +44,11 @@ func (n *Node) Seals() (kept map[int]history.Seals, complete bool) {
 	s := &n.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return maps.Clone(s.kept), !s.incomplete
+	complete = !s.incomplete
+	for _, seals := range s.kept {
+		complete = complete && !seals.Unsealed
+	}
+	return maps.Clone(s.kept), complete
 }
 
 // RecallSeals gives the node the seals of an earlier life. Call it after Recall.
@@ -51,9 +60,12 @@ func (n *Node) RecallSeals(kept map[int]history.Seals) {
 	s.kept, s.incomplete = maps.Clone(kept), incomplete
 }
 
-// KeepSeals takes the seals in a frame from an origin node or a relay.
-func (n *Node) KeepSeals(now time.Duration, from *Peer, seals []*wire.Claim) {
-	if len(seals) == 0 || from.Remote.Role == Host || from.Removed() {
+// KeepSeals takes the seals in a frame from an origin node or a relay. Call it for every frame, even if claims is nil.
+func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
+	seals := claims.GetSeals()
+	from.makesSeals = from.makesSeals || claims.GetKeepsSeals() || len(seals) > 0
+	unsealed := from.Remote.Role == Origin && !from.makesSeals
+	if len(seals) == 0 && !unsealed || from.Remote.Role == Host || from.Removed() {
 		return
 	}
 	s := &n.sealing
@@ -65,6 +77,11 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, seals []*wire.Claim) {
 	if s.passedOnAt == nil {
 		s.passedOnAt = map[int]time.Duration{}
 	}
+	for group := 0; unsealed && group < n.options.Shape().Groups; group++ {
+		kept := s.kept[group]
+		kept.Unsealed = true
+		s.kept[group] = kept
+	}
 	for _, encoded := range seals {
 		if encoded.Group >= uint32(n.options.Shape().Groups) {
 			continue
@@ -75,7 +92,7 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, seals []*wire.Claim) {
 		switch {
 		case from.Remote.Role == Origin:
 			if seal.Version >= kept.Direct.Version {
-				kept.Direct, s.incomplete = seal, false
+				kept.Direct, kept.Unsealed, s.incomplete = seal, false, false
 			}
 		case seal.Version > kept.PassedOn.Version || dated && now-at > passedOnLasts:
 			kept.PassedOn, s.passedOnAt[group] = seal, now
@@ -86,12 +103,12 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, seals []*wire.Claim) {
 	}
 }
 
-// PassOnSeals adds news to a frame for a relay that this one feeds.
-func (n *Node) PassOnSeals(to *Peer, turn mux.Turn, frame *wire.Frame) {
+// SealsToPassOn returns this relay's newest seals, or nil unless the peer is a relay that it feeds.
+func (n *Node) SealsToPassOn(to *Peer) NewestSeals {
 	if to.Remote.Role != Relay || !to.fed.Load() {
-		return
+		return nil
 	}
-	to.WriteSeals(turn, frame, func(group int) history.Seal {
+	return func(group int) history.Seal {
 		s := &n.sealing
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -100,39 +117,73 @@ func (n *Node) PassOnSeals(to *Peer, turn mux.Turn, frame *wire.Frame) {
 			return kept.PassedOn
 		}
 		return kept.Direct
-	})
+	}
 }
+
+// NewestSeals returns the seal of a group that a peer may have, or the zero Seal. It is nil if the peer gets none.
+type NewestSeals func(group int) history.Seal
 
 // sealsSent is what a peer has been told.
 type sealsSent struct {
 	byGroup   map[int]history.Seal
 	restUntil time.Duration
+	promised  bool
 }
 
-// WriteSeals adds to a frame's header the seals that the peer has not had. newest returns the zero Seal for none.
-func (p *Peer) WriteSeals(turn mux.Turn, frame *wire.Frame, newest func(group int) history.Seal) {
-	sent := &p.sealsSent
-	if turn.Now < sent.restUntil {
+// PromiseSeals has an origin node say, in a connection's first frame, that it makes seals.
+func (p *Peer) PromiseSeals(frame *wire.Frame) {
+	if !p.sealsSent.promised {
+		p.sealsSent.promised, claimsOf(frame).KeepsSeals = true, true
+	}
+}
+
+// WriteSeals adds to a frame's header the seals that the peer has not had, unless the connection is resting.
+func (p *Peer) WriteSeals(turn mux.Turn, frame *wire.Frame, newest NewestSeals) {
+	if newest == nil || turn.Now < p.sealsSent.restUntil {
 		return
 	}
-	var news []*wire.Claim
 	for group := range p.node.options.Shape().Groups {
-		if seal := newest(group); seal != (history.Seal{}) && seal != sent.byGroup[group] {
-			if sent.byGroup == nil {
-				sent.byGroup = map[int]history.Seal{}
-			}
-			sent.byGroup[group], news = seal, append(news, EncodeSeal(group, seal))
+		p.writeSeal(frame, group, newest(group))
+	}
+	if news := len(frame.Claims.GetSeals()); news > 0 {
+		seconds := float64(news*sealBytes*sealsShare) / max(turn.BytesPerSecond, 1)
+		p.sealsSent.restUntil = turn.Now + min(max(sealRest, time.Duration(seconds*float64(time.Second))), passedOnLasts/2)
+	}
+}
+
+// SealRows adds the seals of the groups of which a frame has rows or marks. It never rests.
+func (p *Peer) SealRows(frame *wire.Frame, newest NewestSeals) {
+	if newest == nil {
+		return
+	}
+	var sealed []int
+	for _, m := range frame.Messages {
+		hasVersions := m.GetRows() != nil || m.GetPiece() != nil || m.GetGone() != nil || m.GetForwarded() != nil || len(m.GetProgress().GetMarkVersions()) > 0
+		if group := partition.ID(m.Partition).Group(p.node.options.Shape().Groups); hasVersions && !slices.Contains(sealed, group) {
+			sealed = append(sealed, group)
+			p.writeSeal(frame, group, newest(group))
 		}
 	}
-	if news == nil {
+}
+
+// writeSeal adds a seal to a frame if it is news to the peer.
+func (p *Peer) writeSeal(frame *wire.Frame, group int, seal history.Seal) {
+	sent := &p.sealsSent
+	if seal == (history.Seal{}) || seal == sent.byGroup[group] {
 		return
 	}
+	if sent.byGroup == nil {
+		sent.byGroup = map[int]history.Seal{}
+	}
+	claims := claimsOf(frame)
+	sent.byGroup[group], claims.Seals = seal, append(claims.Seals, EncodeSeal(group, seal))
+}
+
+func claimsOf(frame *wire.Frame) *wire.Claims {
 	if frame.Claims == nil {
 		frame.Claims = &wire.Claims{}
 	}
-	frame.Claims.Seals = news
-	seconds := float64(len(news)*sealBytes*sealsShare) / max(turn.BytesPerSecond, 1)
-	sent.restUntil = turn.Now + min(max(sealRest, time.Duration(seconds*float64(time.Second))), passedOnLasts/2)
+	return frame.Claims
 }
 
 // EncodeSeal returns a seal as it is sent.

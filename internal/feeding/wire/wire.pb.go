@@ -401,6 +401,7 @@ type Claims struct {
 	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	Seals  []*Claim               `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The relay has kept seals for as long as it has had the versions that it claims. An older release has not.
+	// From an origin node, in its first frame: it makes seals.
 	KeepsSeals    bool `protobuf:"varint,3,opt,name=keeps_seals,json=keepsSeals,proto3" json:"keeps_seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,11 @@ type Seal struct {
 }
 
 // Seals is what a relay has been told of one group: by an origin node itself, and by other relays, which may lie.
-type Seals struct{ Direct, PassedOn Seal }
+type Seals struct {
+	Direct, PassedOn Seal
+	// Unsealed says that an origin node which makes no seals has spoken since Direct came. It may have published.
+	Unsealed bool `json:",omitempty"`
+}
 
 // ClaimOf returns the claim that this history issued a version.
 func (h History) ClaimOf(version row.Version) Claim {

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // newLeader returns a leader in term 1, and the one version that it has issued.
@@ -194,19 +193,6 @@ func TestARelayWhoseHostIsAheadDoesNotBearTheLogOut(t *testing.T) {
 	if f.Refusals().Borne(f.node.Testimonies(0)) {
 		t.Error("it bears the log out")
 	}
-}
-
-// A leader of the earlier release has published on a log that has a key, and the disks have been rolled back.
-func TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup(t *testing.T) {
-	if knownbug.StillFails(t, "halted is <nil>") {
-		return
-	}
-	f := newSealingLeader(t)
-	seal := f.seal(wire.Claim_KIND_SEALED)
-	for _, relay := range []string{"relay-1", "relay-2"} {
-		f.hearOfSeals(time.Second, relay, seal, &wire.Claim{Kind: wire.Claim_KIND_KNOWN, Term: seal.Term + 1, Version: seal.Version + 1})
-	}
-	f.expectHalted(time.Minute, true)
 }
 
 func TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut(t *testing.T) {
