@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -23,7 +24,15 @@ func (n *Node) SetChecked(group int) {
 // learnChecked needs a member too. Without a log to compare, every answer seems to be of this node's history,
 // and the node would carry the word over to whichever history it joins later.
 func (g *group) learnChecked(h heard) {
-	g.checked = g.checked || g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs
+	g.checked = g.checked || g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs && h.recent(h.at)
+}
+
+// recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.
+func (h heard) recent(now time.Duration) bool { return now-cmp.Or(h.AskedAt, h.at) < absence }
+
+// stillSeated is seated, by an answer that is recent.
+func (g *group) stillSeated(now time.Duration, node string) bool {
+	return g.seated(now, node) && g.answers[node].recent(now)
 }
 
 // noteRestart comes before the answer to a question. A voter that has restarted asks before it joins any quorum, so a member
@@ -41,7 +50,7 @@ func (g *group) noteRestart(now time.Duration, from string, q *question) {
 		return // founders are silent at first, too
 	}
 	g.checked = g.checked && slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
-		return s.Voter && s.Node != from && g.seated(now, s.Node) && !g.answers[s.Node].Unchecked
+		return s.Voter && s.Node != from && g.stillSeated(now, s.Node) && !g.answers[s.Node].Unchecked
 	})
 }
 
@@ -58,7 +67,7 @@ func (n *Node) Originals(now time.Duration, group int) (enough, someCopy bool) {
 		case !s.Voter:
 		case own && n.copied, !own && g.up(now, s.Node) && g.answers[s.Node].Copied:
 			unsure, someCopy = unsure+1, true
-		case !own && !g.seated(now, s.Node):
+		case !own && !g.stillSeated(now, s.Node):
 			unsure++
 		}
 	}

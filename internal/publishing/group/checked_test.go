@@ -108,3 +108,26 @@ func TestOneCopyAmongTheVotersLeavesEnoughOriginalsAndTwoDoNot(t *testing.T) {
 		}
 	})
 }
+
+// An answer waits in a paused member's socket. By the time it is read, its sender and the third member may be on a backup.
+func TestAMemberThatWakesTakesNoOldAnswerForNew(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		sleeper, first, last := w.machines[0], w.machines[1], w.machines[2]
+		last.process.pausedUntil = w.now + 700*time.Millisecond
+		w.run(650 * time.Millisecond) // so that it owes the sleeper an answer
+		sleeper.process.pausedUntil = w.now + 20*time.Second
+		w.run(15 * time.Second)
+		first.keepDown()
+		last.keepDown()
+		w.run(sleeper.process.pausedUntil - w.now + 100*time.Millisecond)
+		first.bringUp()
+		w.run(time.Second)
+		last.bringUp()
+		r.awaitWhole()
+		for _, m := range w.machines {
+			if m.process.node.Checked(0) {
+				w.violate("two members have restarted, and %s takes the group for checked", m.name)
+			}
+		}
+	})
+}

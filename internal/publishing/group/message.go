@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,8 @@ type Message struct {
 type question struct {
 	// Start names this run of the asker. An answer that repeats it was given after the run began.
 	Start uint64
+	// At is the time on the asker's clock.
+	At time.Duration `json:",omitempty"`
 	// Silent says that the asker counts in no quorum yet, and wants a leader's confirmation.
 	Silent bool
 	// Claim asks the leader to give the asker's seat to this new id, if the roster
@@ -47,6 +50,8 @@ type question struct {
 type answer struct {
 	// Start is the question's, and Run names the run of the node that answers.
 	Start, Run uint64
+	// AskedAt is the question's At. An earlier release gives none.
+	AskedAt time.Duration `json:",omitempty"`
 	// Roster is the newest that the node knows to be committed.
 	Roster roster
 	// ID is zero if the node has no member. Lost then says that it once had one.

@@ -52,7 +52,7 @@ func (g *group) ask(now time.Duration) {
 	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.loaded && m.leadership != nil) {
 		g.askAt = now + askEagerly
 	}
-	q := &question{Start: g.node.start, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
+	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
 	if m != nil {
 		q.Log, q.Subject = m.excerpt(), m.subject()
 	}
@@ -87,7 +87,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	g.noteRestart(now, from, q)
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
-		a.Start, a.Confirmed = q.Start, confirmed
+		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
 		if m := g.member; m != nil && q.Log != nil {
 			a.Verdict = m.verdictOn(q)
 		}
