@@ -22,3 +22,7 @@ just after the leader has logged a publish. In one it had stored the entry, and 
 A returning disk must bring back the first, and so it brings back the second. That publish was sent before the fence and had no answer, so its trainer could not count on its absence. An [import](bug-merge-undoes-a-rollback.md) puts it in doubt.
 Members that an override has left out also go on taking publishes for as long as they have a leader that they confirm, since they know of no fence.
 What they acknowledge is on two of their disks, and is set aside before they rejoin, so it is not lost. And a merged row is published anew, on two disks, before any host has it.
+
+**If a deposed leader's disk is the only survivor,** an override on it publishes its tail, for the same reason: that disk is the same whether or not a follower had stored those entries. They were sent before the override, and had no answer.
+Nothing that another copy holds is lost by that. A region that followed the next leader sets its rows aside, and what that leader wrote replaces the tail's rows: `TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt`.
+A row that only the tail changed keeps that change, even if its trainer was fenced in the part of the log that is lost. A salvage refuses that disk together with such a region's folders, as two histories.

@@ -15,3 +15,7 @@ So status has the warning `override_unfinished` for as long as any copy is of an
 **Cost.** A byte for each group in each report. Nodes of an earlier release do not say, and are not waited for. Nor is a node that is down: it sets its rows aside when it returns.
 
 **Not chosen.** Closing a folder after a time would make many for one override, and an operator who deletes them all at once would still lose rows.
+
+**A host that returns during the steps.** Status cannot wait for one that is cut off. If it came back as the salvage began, its folder could be read half full and deleted whole, as above. That was found by reading the steps.
+So step 4 now renames each folder first. A node writes only to the names `set-aside-N`, and a write that the renaming interrupts is made again, so later partitions go to a new folder, which status names and step 6 leaves.
+A [second salvage](bug-second-salvage.md) then merges those. `TestAFolderThatWasRenamedForASalvageTakesNoMoreRows` shows what the steps rest on. Nothing makes an operator rename.

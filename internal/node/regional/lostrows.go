@@ -52,7 +52,8 @@ func (n *Node) saveLostRows() {
 	}
 	var notice error
 	if folders := n.Cache.SetAsideFolders(); len(folders) > 0 {
-		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: `freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete that",
+		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: add to the name of each set-aside-N, so that it takes no more; "+
+			"`freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete what you renamed",
 			strings.Join(folders, ", "))
 	}
 	n.lostRowsTrouble.Store(new(errors.Join(failure, notice)))

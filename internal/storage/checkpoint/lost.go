@@ -20,7 +20,8 @@ import (
 //   - the file "known", with the newest mark of each partition, by which a restarted copy refuses to go backward;
 //   - on a relay the file "seals", with which it can prove to the origin how far that had got;
 //   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
-//     own, which `freshet salvage` reads like any other. Only the operator deletes one.
+//     own, which `freshet salvage` reads like any other. Only the operator deletes one,
+//     after renaming it: what is set aside from then on goes to a new folder.
 
 const (
 	knownFile      = "known"

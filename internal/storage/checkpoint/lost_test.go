@@ -2,8 +2,13 @@ package checkpoint
 
 import (
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -45,5 +50,44 @@ func TestLostRowsThatCouldNotBeSavedAreTriedAgain(t *testing.T) {
 	folder.SetCapacity(1 << 20)
 	if saved := n.Keep(0); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
 		t.Errorf("the folder lacks the rows, or Keep says so: %v", saved)
+	}
+}
+
+// interruptedCopy runs a function in the middle of its save.
+type interruptedCopy struct {
+	Copy
+	meanwhile func() error
+}
+
+func (c interruptedCopy) Save(to io.Writer) (row.Version, error) {
+	if err := c.meanwhile(); err != nil {
+		return 0, err
+	}
+	return c.Copy.Save(to)
+}
+
+// A host that was cut off returns while the operator salvages its folder, who will then delete what was salvaged.
+func TestAFolderThatWasRenamedForASalvageTakesNoMoreRows(t *testing.T) {
+	path := t.TempDir()
+	folder, err := disk.OS(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := start(t, folder, owner)
+	n.write(1, rows)
+	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(path, name)) }
+	const first, renamed = setAsidePrefix + "1", setAsidePrefix + "1-monday"
+	rename := func() error { return os.Rename(filepath.Join(path, first), filepath.Join(path, renamed)) }
+	if n.SetAside(0, "state", "", interruptedCopy{n.copy, rename}, open) == nil {
+		t.Fatal("the rows count as safe, in a folder that a salvage may have read already")
+	}
+	if err := n.SetAside(0, "state", "", n.copy, open); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(path, first, fileName(0))); err != nil {
+		t.Error(err)
+	}
+	if named := n.SetAsideFolders(); !slices.Equal(named, []string{first, renamed}) {
+		t.Errorf("status would name %v", named)
 	}
 }
