@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -55,7 +56,11 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 		c.awaitReadyz(node)
 	}
 	c.publishBulk(trainer)
-	defer c.inBackground(func() error { return ranker.step(c.ctx) })() // the other host must answer throughout
+	defer c.inBackground(func() error { // the other host must answer throughout
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		return ranker.step(ctx)
+	})()
 
 	witness := newRanker(nil, trainer)
 	for _, fault := range []struct {
@@ -71,6 +76,7 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 		{"flipped bits on both relays", []*local.Process{host, relays[0], relays[1]}, eachFile(flipABit), true},
 	} {
 		t.Log(fault.name)
+		c := c.withNewPatience()
 		for _, victim := range fault.victims {
 			c.awaitAnswers(witness, victim)
 		}

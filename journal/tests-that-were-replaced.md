@@ -135,7 +135,7 @@ Both tests required a guess that [publishes half an update](bug-half-an-update-s
 
 The first three still fail with their bugs put back: the fence left out of the ledger's verdicts, the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
 
-## Two tests that a slow machine could fail
+## Three tests that a slow machine could fail
 
 **Not yet checked** by someone who did not write the changes.
 
@@ -153,7 +153,9 @@ The ratio that it requires, the rows, the seed, the budget and the warm-up are t
 With them, the counts were 2,711 to 307 and 2,133 to 888.
 
 `TestKeyUpdatesFromAStolenHostFolderDoNotHangTheOrigin` ran out of `patience` on a busy machine, with a healthy origin: each of its nine rounds took 30 to 50 s.
-That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. We did not put its bug back.
+That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. It then passed in 263 s. We did not put its bug back.
+
+`TestDamagedDisksAreRefilledInsideTheRegion` has not failed, but took up to 196 s of the 240. Each of its five faults now has `patience` to itself. Nothing else changed.
 ## A second salvage (not yet checked)
 
 `TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
