@@ -24,6 +24,8 @@ type knownCatalog struct {
 	// learning is held through a change, and is taken before any other lock.
 	learning sync.Mutex
 	current  atomic.Pointer[catalog.Catalog]
+	// bound is the current one's, three times. It stays in memory for months, and most flips of a bit would raise it.
+	bound atomic.Pointer[[3]time.Duration]
 	// signed is the current one, as it is sent. lost and notary are explained in signed.go.
 	signed atomic.Pointer[signedCatalog]
 	lost   atomic.Pointer[[]*signedCatalog]
@@ -45,8 +47,8 @@ func (n *Node) Holders(p partition.ID) (holders placement.Holders, known bool) {
 
 // Bound returns the staleness bound in force, or zero for none.
 func (n *Node) Bound() time.Duration {
-	if recorded := n.Catalog(); recorded != nil {
-		return recorded.Bound
+	if b := n.catalog.bound.Load(); b != nil {
+		return b[0]&b[1] | b[0]&b[2] | b[1]&b[2] // each bit by majority
 	}
 	return n.options.Bound
 }
@@ -87,6 +89,7 @@ func (n *Node) learnLocked(news *signedCatalog) {
 	}
 	n.catalog.holders.Store(holders)
 	n.catalog.signed.Store(news)
+	n.catalog.bound.Store(&[3]time.Duration{merged.Bound, merged.Bound, merged.Bound})
 	n.catalog.current.Store(merged)
 	n.forgetLost(merged)
 	if n.hooks.CatalogChanged != nil {

@@ -45,10 +45,11 @@ func (s State) String() string {
 // recovery is the part of a State that a copy must remember. The rest follows from the time.
 type recovery uint8
 
+// No flipped bit turns another into restored.
 const (
-	restoring recovery = iota
-	repairing
-	restored
+	restoring recovery = 0
+	repairing recovery = 1
+	restored  recovery = 0xf0
 )
 
 // readiness is what a copy has proved so far.
@@ -68,7 +69,7 @@ func (c *Copy) State(now time.Duration) State {
 		return Stopped
 	case c.recovery == repairing || c.Partition.Rows.Damaged():
 		return Repairing
-	case c.recovery == restoring:
+	case c.recovery != restored:
 		return Restoring
 	case !c.gate.Admits(now-c.AsOf(), c.Node.Bound()):
 		return Stale

@@ -1,0 +1,9 @@
+package replica
+
+import "time"
+
+// WordsOfBound returns each place in which the node keeps the bound of its catalog.
+func (n *Node) WordsOfBound() []*time.Duration {
+	b := n.catalog.bound.Load()
+	return []*time.Duration{&n.Catalog().Bound, &b[0], &b[1], &b[2]}
+}
