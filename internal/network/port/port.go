@@ -49,6 +49,8 @@ const patience = 10 * time.Second
 const (
 	// probeBuffer bounds what the kernel holds of the HTTP answers that a caller without a certificate does not read.
 	probeBuffer = 4 << 10
+	// webBuffer does so for one with a certificate.
+	webBuffer = 64 << 10
 	// headerBytes bounds the headers of a request, in HTTP and in gRPC.
 	headerBytes = 16 << 10
 	// requestBytes bounds a gRPC request, unless the node expects larger ones.
@@ -130,7 +132,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 	p.evictions, p.blocklist = newEvictions(p.Metrics), newBlocklist(p.listener)
 	p.GRPC = grpc.NewServer(slices.Concat(p.defaultOptions(), options)...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	p.HTTP.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
+	p.HTTP.Handle("GET /metrics", rendered(promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{})))
 	p.HTTP.HandleFunc("GET /readyz", p.serveReady)
 	p.HTTP.HandleFunc("GET /livez", serveLive)
 	p.HTTP.HandleFunc(profiles, serveProfile)

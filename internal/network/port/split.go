@@ -52,7 +52,7 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connec
 	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
 		return false
 	}
-	if to == p.probes && conn.SetWriteBuffer(probeBuffer) != nil {
+	if to == p.probes && conn.SetWriteBuffer(probeBuffer) != nil || to == p.web && accepted.ration != nil && conn.SetWriteBuffer(webBuffer) != nil {
 		return false
 	}
 	select {
