@@ -130,8 +130,9 @@ func (d *discovery) takeHints(ctx context.Context) {
 	var asking sync.WaitGroup
 	for i, host := range hosts {
 		asking.Go(func() {
-			description, _ := describeNodes(ctx, host.connection)
-			named[i] = description.GetRelays()
+			if description, _ := describeNodes(ctx, host.connection); description.GetSite() == d.region {
+				named[i] = description.GetRelays()
+			}
 		})
 	}
 	asking.Wait()

@@ -11,5 +11,8 @@ Any host can make such a hint up. So it only says where to ask: what answers mus
 
 **Tests.** `TestAReaderFindsNewRelaysThroughAHostOnceAllTheOldAreGone`, `TestAHostsHintsAreFewAndMoveAReaderToNoOtherRegion`, and `python/tests/client/test_replaced_relays.py`.
 
+**What went wrong at first.** Without TLS, a host that had moved to another region gave a Python reader that region's relays. The reader refused every refresh in which one of those answered, and so took the same hint for ever.
+A tester of the fix found that. Both clients now ignore such a host, and Python drops a foreign relay's answer, as Go does: `test_a_hint_at_another_regions_relay_does_not_hide_the_readers_own`.
+
 **Cost.** While no relay answers, each refresh makes two more calls, and takes up to 3 s longer if those hosts are silent too.
 A reader that knew no plain host has nobody left to ask, and must be given a new relay's address.

@@ -99,7 +99,9 @@ class Discovery:
             return
         known, wanted = self._relays.keys() - self._hints, set()
         for description in describe(_some_of(hosts, _HOSTS_ASKED), _HOST_PATIENCE, linger=_HOST_PATIENCE):
-            wanted.update(_some_of(list({relay.address for relay in description.relays} - known), _HINTS_OF_A_HOST))
+            if description.site == self._pin.region:
+                named = {relay.address for relay in description.relays}
+                wanted.update(_some_of(list(named - known), _HINTS_OF_A_HOST))
         for address in (self._hints - wanted) & self._relays.keys():
             self._relays.pop(address).close()
             self._refused.pop(address, None)
@@ -114,6 +116,8 @@ class Discovery:
         if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
             self._pin.id = cluster
             return self._refresh_from_relays(timeout)  # Relays of other clusters now refuse to answer.
+        # One address that has gone to another region must not hide the relays of the reader's own.
+        descriptions = [each for each in descriptions if each.site == self._pin.region] or descriptions
         first = descriptions[0]
         for description in descriptions:
             if (description.site, description.fingerprint) != (self._pin.region or first.site, first.fingerprint):

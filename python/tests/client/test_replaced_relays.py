@@ -31,7 +31,7 @@ def test_a_reader_finds_new_relays_through_a_host_once_all_the_old_are_gone(answ
     with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
         discovery.refresh(1)
         del answers[OLD]
-        answers[HOST] = DescribeResponse(relays=[{"address": NEW}])
+        answers[HOST] = DescribeResponse(site="europe", relays=[{"address": NEW}])
         answers[NEW] = DescribeResponse(
             site="europe", partitions=1, relays=[{"address": NEW}], hosts=[{"address": NEW, "shard_count": 1}]
         )
@@ -44,11 +44,29 @@ def test_a_hosts_hints_are_few_and_are_forgotten(answers):
     with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
         discovery.refresh(1)
         relay = answers.pop(OLD)
-        answers[HOST] = DescribeResponse(relays=[{"address": f"127.0.0.1:{port}"} for port in range(10, 100)])
+        answers[HOST] = DescribeResponse(
+            site="europe", relays=[{"address": f"127.0.0.1:{port}"} for port in range(10, 100)]
+        )
         for _ in range(10):
             with pytest.raises(FreshetError):
                 discovery.refresh(1)
             assert len(discovery._relays) <= 5
+        answers[OLD] = relay
+        discovery.refresh(1)
+        assert list(discovery._relays) == [OLD]
+
+
+@pytest.mark.parametrize("says", ["europe", "asia"])
+def test_a_hint_at_another_regions_relay_does_not_hide_the_readers_own(answers, says):
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        discovery.refresh(1)
+        relay = answers.pop(OLD)
+        answers[HOST] = DescribeResponse(site=says, relays=[{"address": NEW}])
+        answers[NEW] = DescribeResponse(site="asia", partitions=1, relays=[{"address": NEW}])
+        for _ in range(2):
+            with pytest.raises(FreshetError):
+                discovery.refresh(1)
+        assert says == "europe" or NEW not in discovery._relays
         answers[OLD] = relay
         discovery.refresh(1)
         assert list(discovery._relays) == [OLD]
