@@ -16,3 +16,4 @@ Otherwise it is refused, and the error gives the ways out. A mirror that mends a
 
 Only the origin's row is compared. So let hosts catch up after weights with no layout were written, before giving them one. And what an earlier release imports over a
 listed layout is plain numbers, which are taken to have that layout: upgrade the `freshet` command with the rankers.
+[Seals](bug-plain-weights-under-a-layout.md) have since closed both gaps.

@@ -16,7 +16,7 @@
 - Each change of a list opens the writer `freshet-layouts`, then reads, then writes. That fences any change that read an older list.
 - A mirror reads the list before each publish of its weights, so it mends one that a drop or a restore has lost.
 
-Plain numbers, from `publish` or a tensor `TABLE.0`, have no layout of their own. They are taken to have the table's for their number, and are refused if it has none.
+Plain numbers, from `publish` or a tensor `TABLE.0`, have no layout of their own. They are taken to have the table's for their number, and are refused if it has none. They are [now always refused](bug-plain-weights-under-a-layout.md).
 
 Two other ways were weighed. A digest inside row 0 would break every other reader of that row. A hash of the weights in the description would have to
 cross with each version of them, and on a full link a host would seldom hold two that belong together.

@@ -224,6 +224,10 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
 	piece.First, piece.Terms = pages[0].AsOf, formatTerms(pages[len(pages)-1].Terms)
+	var err error
+	if piece.sealedLayout, err = e.sealedLayout(ctx, s.table, pages); err != nil {
+		return piece, err
+	}
 	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error {
 		err := e.writePiece(w, s.table, piece, pages)
 		// The file has checksums of its own by now, so those of the pages can be let go.
@@ -256,6 +260,9 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 	}
 	if e.Salvage != nil {
 		header.Metadata[salvagedKey] = "true"
+	}
+	if piece.sealedLayout != "" {
+		header.Metadata[layoutKey+table.Name+".0"] = piece.sealedLayout
 	}
 	var data, values [][]byte
 	add := func(name, kind string, shape []int64, parts ...[]byte) {

@@ -140,8 +140,8 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	table := rows.table
-	if rows.layer == layoutsID {
-		return nil // listLayouts has merged it
+	if m.describes(table, rows.layer) {
+		return nil // listLayouts has merged the list, and weights are sealed anew
 	}
 	live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, table.Name, ids)
@@ -166,6 +166,15 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	m.count(table, func(o *Outcome) {
 		o.Unchanged, o.Changed, o.Added = o.Unchanged+len(live)-len(differing.IDs), o.Changed+len(differing.IDs)-added, o.Added+added
 	})
+	if table.Dimension == 0 && rows.layer == 0 {
+		value := differing.Values
+		if len(differing.IDs) == 0 {
+			value = live[0].Value
+		}
+		if err := m.seal(ctx, rows.block, value); err != nil {
+			return err
+		}
+	}
 	return m.publish(ctx, differing)
 }
 
@@ -183,7 +192,7 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 		pick := func() []uint64 {
 			return slices.DeleteFunc(slices.Clone(page.Ids), func(id uint64) bool {
 				_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
-				return ours || s.table.Dimension == 0 && id == layoutsID
+				return ours || m.describes(s.table, id)
 			})
 		}
 		others := pick()

@@ -22,7 +22,7 @@ import (
 // load_dense fills only a module that is listed. A host gets that row and the weights apart, in any order.
 //
 // Invariant: the list only grows, and has one layout for each number of weights. So whichever
-// version of the list a host has, it says nothing of the weights there, or what is true.
+// version of the list a host has, it says nothing of the sealed weights there, or what is true.
 //
 // Python's freshet/torch/layout.py keeps the same list, with the same digests.
 const (
@@ -187,10 +187,10 @@ func (m *importer) checkUndescribed(ctx context.Context, table client.Table, hel
 		"first import their file again, or import this module into a new table. Or, if no ranker loads from the table, delete its row 0", size)
 }
 
-// layouts returns that of a module, or those of a list that was exported.
+// layouts returns that of a module or of sealed weights that were exported, or those of a list that was.
 func (b *block) layouts() ([]moduleLayout, error) {
 	if b.module == nil && b.layer != layoutsID {
-		return nil, nil
+		return b.exportedLayout(), nil
 	}
 	file, err := b.source.open()
 	if err != nil {

@@ -26,6 +26,8 @@ const (
 	headerChecksumKey = "freshet.header.xxh3"
 	// roundedKey is present if the table's precision was not exact.
 	roundedKey = "freshet.rounded"
+	// layoutKey, and a tensor's name, gives the layout under which a layer 0 was sealed.
+	layoutKey = "freshet.layout."
 	// salvagedKey is present if the rows were read from data folders.
 	salvagedKey = "freshet.salvaged"
 )
@@ -60,6 +62,8 @@ type Piece struct {
 
 	// partition is worked out when a manifest is read.
 	partition int
+	// sealedLayout is known only while the piece is written. See layoutKey.
+	sealedLayout string
 }
 
 func (m *Manifest) listsAsEmpty(table string) bool {

@@ -75,8 +75,8 @@ class _LeftOutAtInterruptError(_LeftOutError, KeyboardInterrupt):
 class Description(Protocol):
     """Says how the weights of a dense table are laid out."""
 
-    def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
-        """Returns once the origin has it. Raises ValueError if rankers could take the weights for another module's."""
+    def publish(self, publisher: Publisher, values: NDArray[np.uint8], withdrawn: threading.Event) -> None:
+        """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many."""
 
 
 class Mirror:
@@ -433,8 +433,8 @@ class Mirror:
         self._compared += time.monotonic() - start
         try:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
-                if len(batch.ids) and changes in self._layouts:  # Each time, since a drop or a restore may lose it.
-                    self._layouts[changes].publish(self._publisher, self._closed)
+                if len(batch.ids) and batch.values is not None and changes in self._layouts:
+                    self._layouts[changes].publish(self._publisher, batch.values[0], self._closed)
             self._send([batch for batch in batches if len(batch.ids)])
         except TimeoutError as error:
             _log.warning("rows will be published again: %s", error)

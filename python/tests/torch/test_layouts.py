@@ -11,7 +11,7 @@ from torch import nn
 import freshet.torch
 from freshet import FreshetError, Publisher
 from freshet.local import Cluster
-from freshet.torch.layout import LAYOUT_ID, Layout
+from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
 
 FORMATS = ["fp32", "fp16", "bf16", "int8"]
 
@@ -19,7 +19,7 @@ FORMATS = ["fp32", "fp16", "bf16", "int8"]
 @pytest.fixture(scope="module")
 def cluster():
     names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "masked", "live", "beside"]
-    names += ["undescribed_mirror", "undescribed_import", "overwritten", "lagging"]
+    names += ["undescribed_mirror", "undescribed_import", "overwritten", "lagging", "sealed", "copy", "laundered", "late"]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
         yield cluster
@@ -169,7 +169,7 @@ def test_a_tower_is_restored_beside_the_live_one_with_its_layouts(publisher, run
 
 
 class OtherLayoutError(Exception):
-    """Only this counts as the expected failure."""
+    pass
 
 
 def expect_not_to_load(reader, table, module, other):
@@ -181,7 +181,6 @@ def expect_not_to_load(reader, table, module, other):
         raise OtherLayoutError
 
 
-@pytest.mark.xfail(strict=True, raises=OtherLayoutError, reason="journal/bug-plain-weights-under-a-layout.md")
 def test_load_dense_takes_no_earlier_releases_import_for_the_listed_layout(publisher, reader, eventually):
     other = matrix(8, 4)
     mirror(publisher, "overwritten", matrix(4, 8))
@@ -192,7 +191,6 @@ def test_load_dense_takes_no_earlier_releases_import_for_the_listed_layout(publi
     expect_not_to_load(reader, "overwritten", matrix(4, 8), other)
 
 
-@pytest.mark.xfail(strict=True, raises=OtherLayoutError, reason="journal/bug-plain-weights-under-a-layout.md")
 def test_a_new_layout_vouches_for_no_older_weights_that_a_host_has(publisher, reader, eventually, monkeypatch):
     """The host's answer for row 0 is kept, in place of a slow link on which the list overtakes the weights."""
     older, newer, lookup = matrix(8, 4), matrix(4, 8), reader.lookup
@@ -204,3 +202,78 @@ def test_a_new_layout_vouches_for_no_older_weights_that_a_host_has(publisher, re
     eventually(lambda: lookup("lagging", [LAYOUT_ID]).found[0])
     monkeypatch.setattr(reader, "lookup", lambda table, ids: kept if list(ids) == [0] else lookup(table, ids))
     expect_not_to_load(reader, "lagging", matrix(4, 8), older)
+
+
+def id_of_seals(publisher, table):
+    return seals_id(publisher.table(table), publisher._partitions)
+
+
+def is_sealed(publisher, table, module):
+    """Whether the origin has a seal of its weights for that module."""
+    known = publisher.table(table)
+    weights, seals = (publisher._read(known, id, lambda: True) for id in (0, id_of_seals(publisher, table)))
+    return Layout(module).seal(weights.view(np.uint8)) in seals_in(seals)
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_weights_are_sealed_in_each_format(publisher, reader, eventually, import_module, format):
+    ranker = matrix(5, 7)
+
+    def is_loaded(trained):
+        freshet.torch.load_dense(reader, format, ranker)
+        return torch.allclose(ranker.weight, trained.weight, atol=0.01)
+
+    mirrored, imported = matrix(5, 7), matrix(5, 7)
+    mirror(publisher, format, mirrored)
+    eventually(lambda: is_loaded(mirrored))
+    assert not import_module(format, imported, "--others=delete")
+    eventually(lambda: is_loaded(imported))
+
+
+def test_a_rollback_seals_its_weights_again(publisher, run, tmp_path):
+    tower = matrix(4, 8)
+    with freshet.torch.attach(publisher, [], {"sealed": tower}) as attached:
+        attached.flush()
+        assert not run("export", "--table=sealed", tmp_path / "saved")
+        for _ in range(20):
+            tower.weight.data += 1
+            attached.flush()
+    assert (
+        len(seals_in(publisher._read(publisher.table("sealed"), id_of_seals(publisher, "sealed"), lambda: True))) == 16
+    )
+    assert not run("import", tmp_path / "saved")
+    assert is_sealed(publisher, "sealed", tower)
+    assert not run("import", tmp_path / "saved", "--table=copy", "--rename=sealed.0=copy.0")
+    assert is_sealed(publisher, "copy", tower)
+    assert is_listed(publisher, "copy", tower)
+
+
+def test_a_rollback_seals_no_weights_that_had_no_seal(publisher, run, tmp_path):
+    tower = matrix(4, 8)
+    mirror(publisher, "laundered", tower)
+    publisher.publish("laundered", [0], matrix(8, 4).weight.detach().ravel())
+    assert not run("export", "--table=laundered", tmp_path / "saved")
+    mirror(publisher, "laundered", tower)
+    assert not run("import", tmp_path / "saved")
+    assert not is_sealed(publisher, "laundered", tower)
+
+
+@pytest.mark.parametrize("what", ["weights", "seal"])
+def test_load_dense_takes_weights_that_are_ahead_of_their_seal_or_behind_it(
+    publisher, reader, eventually, monkeypatch, what
+):
+    towers, ranker, lookup = [matrix(4, 8), matrix(4, 8)], matrix(4, 8), reader.lookup
+    late = id_of_seals(publisher, "late") if what == "seal" else 0
+
+    def serve(tower):
+        mirror(publisher, "late", tower)
+        eventually(lambda: freshet.torch.load_dense(reader, "late", ranker) and ranker.weight.equal(tower.weight))
+
+    serve(towers[0])
+    kept = [lookup("late", [late])] * 3
+    serve(towers[1])
+    monkeypatch.setattr(
+        reader, "lookup", lambda table, ids: kept.pop() if kept and ids == [late] else lookup(table, ids)
+    )
+    freshet.torch.load_dense(reader, "late", ranker)
+    assert ranker.weight.equal(towers[bool(late)].weight)

@@ -1,6 +1,7 @@
 """Where each of a module's tensors lies in the one row that carries them all."""
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 import secrets
@@ -25,10 +26,12 @@ from freshet.table import Table
 #: 1 so that any format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest.
 #:
 #: A host gets the two rows apart, in any order. So the list only grows, and has one layout for each length. Whichever
-#: version of it a host has, it then says nothing of the weights there, or what is true. `freshet import` keeps the same
-#: list, in internal/tool/snapshot/layout.go.
+#: version of it a host has, it then says nothing of the sealed weights there, or what is true. `freshet import` keeps
+#: the same list, in internal/tool/snapshot/layout.go.
 LAYOUT_ID = 2**63 - 1
-#: The only writer of such rows. Each change opens it before it reads the list, which fences any other change that began
+#: How many seals are kept. A host's weights lag further the larger they are, so between these it is 1 for 64 weights.
+_FEWEST_SEALS, _MOST_SEALS = 16, 1024
+#: The only writer of lists. Each change opens it before it reads the list, which fences any other change that began
 #: with an older list.
 _WRITER = "freshet-layouts"
 #: What torch.compile and DistributedDataParallel add to names. A ranker need not be wrapped as its trainer is.
@@ -121,6 +124,12 @@ class Layout:
                 return np.array_equal(theirs, ours)
         return None
 
+    def seal(self, values: NDArray[np.uint8]) -> bytes:
+        """Says that these bytes of row 0 have this layout."""
+        seal = xxhash.xxh3_64(np.packbits(self._bits()).tobytes())
+        seal.update(np.ascontiguousarray(values).data)
+        return seal.digest()
+
     def _bits(self) -> NDArray[np.uint8]:
         return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
 
@@ -129,15 +138,48 @@ def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:
     return np.zeros((0, 128), np.bool_) if row is None or len(row) % 128 else (row > 0.5).reshape(-1, 128)
 
 
+@functools.cache
+def seals_id(table: Table, partitions: int) -> int:
+    """The id of the row with the seals of row 0's latest weights, oldest first.
+
+    Anyone may write row 0, and only a seal says that its writer had a certain layout. It is a hash of that and of the
+    weights' bytes, is published before them, and takes 8 weights from 0 to 255, which any format holds. One that is
+    late or lost makes load_dense refuse, and never load wrongly. internal/tool/snapshot/seal.go seals imports.
+
+    It is the highest id below LAYOUT_ID in row 0's partition. In another, a full link could keep it far behind row 0.
+    """
+
+    def partition(id: int) -> int:
+        return int(table.partitions(np.array([id], np.uint64), partitions)[0])
+
+    wanted = partition(0)
+    return next(id for id in range(LAYOUT_ID - 1, 0, -1) if partition(id) == wanted)
+
+
+def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
+    if row is None or len(row) % 8:
+        return []
+    return [seal.tobytes() for seal in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
+
+
 class LayoutRow:
-    """A mirror's part in the row LAYOUT_ID."""
+    """A mirror's part in the row LAYOUT_ID, and in that of the seals."""
 
     def __init__(self, table: Table, layout: Layout, first: Snapshot) -> None:
         self._table, self._layout = table, layout
         self._first: Snapshot | None = first  # the module as it was attached, until its layout has been listed
 
-    def publish(self, publisher: Publisher, withdrawn: threading.Event) -> None:
-        """Returns once the origin lists the layout."""
+    def publish(self, publisher: Publisher, values: NDArray[np.uint8], withdrawn: threading.Event) -> None:
+        """Returns once the origin lists the layout, and has the seal of some weights."""
+        self._list(publisher, withdrawn)
+        seal, kept = self._layout.seal(values), min(max(self._layout.size // 64, _FEWEST_SEALS), _MOST_SEALS)
+        id = seals_id(self._table, publisher._partitions)
+        seals = [other for other in seals_in(self._read(publisher, withdrawn, id)) if other != seal] + [seal]
+        row = np.frombuffer(b"".join(seals[-kept:]), np.uint8).astype(np.float32)
+        batch = Batch.writing(self._table, [id], row, None, Grid(), bulk=True)
+        publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
+
+    def _list(self, publisher: Publisher, withdrawn: threading.Event) -> None:
         pause = 0.0
         while not self._is_in(self._read(publisher, withdrawn)):
             withdrawn.wait(secrets.SystemRandom().uniform(0, pause))  # Mirrors that start together fence each other.

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import time
 from collections.abc import Sequence
 
 import torch
@@ -10,7 +11,10 @@ from torch.nn import functional
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
-from freshet.torch.layout import LAYOUT_ID, Layout
+from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
+
+#: How long load_dense waits for a seal that its weights have overtaken, and how often it looks.
+_SEAL_PATIENCE, _SEAL_PAUSE = 5.0, 0.02
 
 
 class _StandIn(nn.Module):
@@ -115,8 +119,21 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
             f"table {table!r} has the weights of a module whose tensors have other names or shapes, or whose integer "
             "buffers have other values: build it as the trainer does"
         )
+    _wait_for_seal(reader, table, layout.seal(rows.values[0]))
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])
+
+
+def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
+    id = seals_id(reader.table(table), len(reader._routes.places))
+    deadline = time.monotonic() + min(reader.timeout, _SEAL_PATIENCE)
+    while seal not in seals_in(reader.lookup(table, [id]).weights()[0]):
+        if time.monotonic() > deadline:
+            raise FreshetError(
+                f"the region has weights of table {table!r} whose layout it does not know yet: try again. If this "
+                "lasts, they were published as plain numbers, or by an earlier release: mirror or import the module"
+            )
+        time.sleep(_SEAL_PAUSE)
 
 
 @torch.no_grad()

@@ -1,0 +1,140 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// Anyone may write a dense table's layer 0, so its list of layouts cannot say which weights have one.
+// A seal does: it is a hash of a layout and of the layer's bytes. One row has the latest seals,
+// oldest first, and load_dense loads no weights without one.
+//
+// Invariant: weights are sealed only by a writer that knows their layout, and before they are published.
+//
+// Python's freshet/torch/layout.py keeps the same row, with the same hashes.
+const (
+	// sealWeights is the weights that a seal takes in the row. They are from 0 to 255, which any format holds.
+	sealWeights = 8
+	mostSeals   = 1024
+)
+
+// sealsID is the highest id below layoutsID in layer 0's partition. In another, a full link could keep the seals far behind the weights.
+func sealsID(table client.Table, partitions int) uint64 {
+	keys, id := idOf(table), uint64(layoutsID-1)
+	for partition.Of(keys.Key(id), partitions) != partition.Of(keys.Key(0), partitions) {
+		id--
+	}
+	return id
+}
+
+// describes reports whether a row is one of the two that say how layer 0 is laid out.
+func (m *importer) describes(table client.Table, id uint64) bool {
+	return table.Dimension == 0 && (id == layoutsID || id == sealsID(table, m.ids.partitions))
+}
+
+type seal [sealWeights]byte
+
+func sealOf(l moduleLayout, value []byte) (s seal) {
+	sum := xxh3.New()
+	_, _ = sum.Write(l[:]) // a hash cannot fail
+	_, _ = sum.Write(value)
+	binary.BigEndian.PutUint64(s[:], sum.Sum64())
+	return s
+}
+
+// decodeSeals returns none for a row that holds no seals.
+func decodeSeals(format client.Format, value []byte) []seal {
+	if len(value) == 0 {
+		return nil
+	}
+	weights := client.Decode(nil, format, value)
+	if len(weights)%sealWeights != 0 {
+		return nil
+	}
+	seals := make([]seal, len(weights)/sealWeights)
+	for i, weight := range weights {
+		seals[i/sealWeights][i%sealWeights] = byte(math.Round(float64(weight)))
+	}
+	return seals
+}
+
+func encodeSeals(format client.Format, seals []seal) []byte {
+	weights := make([]float32, sealWeights*len(seals))
+	for i := range weights {
+		weights[i] = float32(seals[i/sealWeights][i%sealWeights])
+	}
+	return client.Encode(nil, format, weights)
+}
+
+// seal adds that of the bytes which a block's layer 0 is about to have, if the files say what their layout is.
+func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
+	layouts, err := b.layouts()
+	if err != nil || len(layouts) == 0 || m.publisher == nil {
+		return err
+	}
+	id := sealsID(b.table, m.ids.partitions)
+	live, err := readLayer(ctx, m.Origin, b.table, id)
+	if err != nil {
+		return err
+	}
+	ours := sealOf(layouts[0], value)
+	seals := decodeSeals(b.table.Format, live)
+	if slices.Contains(seals, ours) {
+		return nil
+	}
+	seals = append(seals[max(0, len(seals)-mostSeals+1):], ours)
+	_, err = patiently(ctx, m.publisher.Publish, client.Batch{
+		Table: b.table.Name, IDs: []uint64{id}, Values: encodeSeals(b.table.Format, seals), RoundedTo: &client.Grid{}, Bulk: true,
+	}.Summed())
+	return err
+}
+
+// sealedLayout returns the text for layoutKey if some pages have a layer 0 that is sealed, or else nothing.
+// The export's own row of seals will not do, since it may have been read before those weights were sealed, or long after.
+func (e Export) sealedLayout(ctx context.Context, table client.Table, pages []*freshetv1.ListResponse) (string, error) {
+	origin, live := e.Origin.(*client.Origin)
+	at := slices.IndexFunc(pages, func(page *freshetv1.ListResponse) bool { return slices.Equal(page.Ids, []uint64{0}) })
+	if !live || table.Dimension > 0 || at < 0 {
+		return "", nil
+	}
+	seals, err := readLayer(ctx, origin, table, sealsID(table, origin.Partitions()))
+	if err != nil || seals == nil {
+		return "", err
+	}
+	list, err := readLayer(ctx, origin, table, layoutsID)
+	for _, l := range decodeLayouts(table.Format, list) {
+		if slices.Contains(decodeSeals(table.Format, seals), sealOf(l, pages[at].Values)) {
+			return hex.EncodeToString(l[:]), nil
+		}
+	}
+	return "", err
+}
+
+// exportedLayout returns the layout that an export has noted for a block, if any.
+func (b *block) exportedLayout() []moduleLayout {
+	noted, err := hex.DecodeString(b.source.header.Metadata[layoutKey+b.weights.Name])
+	if err != nil || len(noted) != len(moduleLayout{}) || b.layer != 0 || b.table.Dimension > 0 {
+		return nil
+	}
+	return []moduleLayout{moduleLayout(noted)}
+}
+
+// readLayer returns nil for a layer that the origin does not have.
+func readLayer(ctx context.Context, origin *client.Origin, table client.Table, id uint64) ([]byte, error) {
+	rows, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
+		return origin.Read(ctx, table.Name, ids)
+	}, []uint64{id})
+	if err != nil {
+		return nil, err
+	}
+	return rows[0].Value, nil
+}
