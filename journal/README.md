@@ -270,6 +270,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A drop that the origin had lost was undone in silence](bug-lost-drop-passed-over.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
 - [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
+- [`mark` raised on each TorchRec rank that had no part of the table](bug-mark-on-another-rank.md)
+- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
@@ -299,6 +301,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
+- [After TorchRec's `reshard`, steps succeeded while no table was published](bug-reshard-stops-publishing.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)

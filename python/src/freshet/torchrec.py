@@ -6,6 +6,7 @@ them are old values or the optimizer's. So the rows are read from the shard itse
 
 import collections
 import contextlib
+import time
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -26,6 +27,8 @@ from freshet.torch.sources import Matrix, some_thread_is_loading, track_layers
 CONSUMER = "freshet"
 #: Other kernels keep a row's newest value in a cache, or have no matrix at all.
 _KERNELS = ("dense", "fused", "fused_uvm")
+#: How often steps look whether tables are still where they were. That takes a state dict, which is too dear for each.
+_LOOK_EVERY = 1.0
 
 
 def attach(
@@ -57,7 +60,7 @@ def attach(
         if isinstance(source, str):
             owner = _owner(tracker, source)
             tracked += _track_shards(table, model, tracker, owner, source)
-            shards.append((owner, source, _addresses(owner, source)))
+            shards.append((owner, source, _addresses(owner.state_dict(), source)))
         elif any(isinstance(part, ShardedModule) for part in source.modules()):
             raise ValueError(f"the module for table {name!r} has sharded tables inside it: give only its dense part")
         elif model._env.rank == 0:
@@ -75,6 +78,7 @@ def attach(
         on_published=on_published,
     )
     mirror._tracker, mirror._tracked, mirror._shards = tracker, tracked, shards
+    mirror._elsewhere = set(tables) - {changes.table.name for _, changes in tracked}
     mirror._start()
     if not _mirrors[tracker]:
         _start_consuming(tracker)
@@ -90,10 +94,17 @@ class TrackerMirror(Mirror):
     _tracked: list[tuple[str | None, Changes]]
     #: Each table's collection and name, and where its weights were at the start.
     _shards: list[tuple[Any, str, list[int]]]
+    #: When a step is next to compare those.
+    _look_at = 0.0
+    #: The tables that only other ranks publish.
+    _elsewhere: set[str]
 
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
         """Put a batch's forward pass, backward pass and optimizer step inside one."""
+        if time.monotonic() >= self._look_at:
+            self._check_shards()
+            self._look_at = time.monotonic() + _LOOK_EVERY
         self._begin_step(begins_update=not self._open_steps)
         self._open_steps += 1
         finished = cut_short = False
@@ -111,11 +122,21 @@ class TrackerMirror(Mirror):
                 if not cut_short:
                     self._end_step(ends_update=finished and not self._open_steps)
 
+    def mark(self, table: str) -> None:
+        """Every rank may call it, whether or not it has a part of the table."""
+        if table not in self._elsewhere:
+            super().mark(table)
+
     def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
-        for owner, name, addresses in self._shards:
-            if _addresses(owner, name) != addresses:
-                raise ValueError(f"table {name!r} was moved or sharded anew: attach a new mirror")
+        self._check_shards()
         return super()._flush(timeout, leaving)
+
+    def _check_shards(self) -> None:
+        """The mirror would go on reading the old tensors, which never change again."""
+        states = {owner: owner.state_dict() for owner in {owner for owner, _, _ in self._shards}}
+        for owner, name, addresses in self._shards:
+            if _addresses(states[owner], name) != addresses:
+                raise ValueError(f"table {name!r} was moved or sharded anew: attach a new mirror, with initial=True")
 
     def _stop(self, linger: float) -> None:
         _mirrors[self._tracker] = [mirror for mirror in _mirrors[self._tracker] if mirror is not self]
@@ -129,11 +150,12 @@ class TrackerMirror(Mirror):
             for name, changes in mirror._tracked:
                 for lookup in looked_up.get(name, ()):
                     changes.mark(lookup.ids.cpu().numpy())
+        misreported = any(_mixes_features_up(owner) for owner, _, _ in self._shards)
         for name, changes in self._tracked:
             if changes.table.dense:
                 continue
             changes.notice_edits()  # A fused kernel's are not counted, so these are the trainer's own.
-            if name is None:
+            if name is None or misreported:
                 changes.suspect_all()
 
 
@@ -171,6 +193,11 @@ def _read_lookups(tracker: Any) -> Any:
     return lookups
 
 
+def _mixes_features_up(owner: Any) -> bool:
+    """After reshard, a collection may skip the reordering that it needs, and look a feature up in another's table."""
+    return bool(getattr(owner, "_features_order", None)) and not getattr(owner, "_has_features_permute", True)
+
+
 def _owner(tracker: Any, name: str) -> Any:
     """The collection that has a table."""
     owners = [module for module in tracker.get_tracked_modules().values() if name in module.module_sharding_plan]
@@ -179,12 +206,12 @@ def _owner(tracker: Any, name: str) -> Any:
     return owners[0]
 
 
-def _weight(owner: Any, name: str) -> Any:
-    return next(weight for key, weight in owner.state_dict().items() if key.endswith(f".{name}.weight"))
+def _weight(state: Mapping[str, Any], name: str) -> Any:
+    return next(weight for key, weight in state.items() if key.endswith(f".{name}.weight"))
 
 
-def _addresses(owner: Any, name: str) -> list[int]:
-    weight = _weight(owner, name)
+def _addresses(state: Mapping[str, Any], name: str) -> list[int]:
+    weight = _weight(state, name)
     tensors = [shard.tensor for shard in weight.local_shards()] if isinstance(weight, ShardedTensor) else [weight]
     return [tensor.data_ptr() for tensor in tensors]
 
@@ -209,7 +236,7 @@ def _track_shards(
         raise ValueError(f"table {name!r} is {plan.sharding_type}, so no rank has whole rows: shard it by table or row")
     if plan.compute_kernel not in _KERNELS:
         raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
-    weight = _weight(owner, name)
+    weight = _weight(owner.state_dict(), name)
     if plan.sharding_type == "data_parallel":  # Other ranks' lookups move its rows too.
         return [(None, Changes(table, _matrix(weight, 0)))] if model._env.rank == 0 else []
     if not isinstance(weight, ShardedTensor):

@@ -19,7 +19,16 @@ FORMATS = ["fp32", "fp16", "bf16", "int8"]
 @pytest.fixture(scope="module")
 def cluster():
     names = ["plain", "history", "rolled_back", "raced", "lost", "renamed", "masked", "live", "beside"]
-    names += ["undescribed_mirror", "undescribed_import", "overwritten", "lagging", "sealed", "copy", "laundered", "late"]
+    names += [
+        "undescribed_mirror",
+        "undescribed_import",
+        "overwritten",
+        "lagging",
+        "sealed",
+        "copy",
+        "laundered",
+        "late",
+    ]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
         yield cluster

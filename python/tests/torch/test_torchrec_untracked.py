@@ -1,5 +1,6 @@
 """Models whose changes TorchRec's tracker does not report to a mirror."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -51,3 +52,16 @@ def test_the_tracker_keeps_no_lookups_for_a_mirror_that_is_closed(cluster, tmp_p
     script = Path(__file__).with_name("torchrec_after_close.py")
     loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
     subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
+
+
+def test_any_rank_may_mark_a_table_and_a_step_raises_once_one_has_moved(cluster, tmp_path):
+    script = Path(__file__).with_name("torchrec_reshard.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    loopback["PYTHONHASHSEED"] = "0"  # The ranks of a reshard must go through a set in the same order.
+    with contextlib.ExitStack() as stack:
+        ranks = []
+        for rank in "01":
+            command = [sys.executable, script, rank, tmp_path, cluster.relay_addresses[0], *cluster.origin_addresses]
+            ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
+            stack.callback(ranks[-1].kill)
+        assert [rank.wait() for rank in ranks] == [0, 0]
