@@ -103,14 +103,15 @@ It now restarts them in turn. Its assertions are the same, and it still kills th
 
 ## Acknowledgements and imports
 
-Not yet checked by anyone but their author.
+Checked by a tester who wrote neither. Each is at least as strict as before, and fails with its bug put back: the first without the lane's check of an answer, the second without the check of the chunk in `differing`.
 
 - `TestAVersionThatFlipsInAnAcknowledgementIsNoticed`: its stand-in for the origin now gives a checksum, as a node does, and flips versions only on its first stream. The test took any error for a pass. It now requires the right version for every part.
 - `TestAnImportPublishesNoRowThatFlippedInItsMemory` ignores a new second result of `differing`.
 
 ## The trickle
 
-Not yet checked by anyone but their author.
+Checked by a tester who did not write it. The limit and the workload are the same, and the new measure is never smaller than the old. The case that moved fails without the limit on comparisons,
+at 3 minutes behind. Each of the two that are expected to fail does so by itself.
 
 - `TestAStolenRelayCannotHoldALinkedRegionWithATrickle`: its case of endless digests passes now, and is `TestARelayThatComparesWithoutEndIsPassedOver`. It has a new case, of a false frontier.
   Its helper measures from the older of the frontier and a row, where it used only the frontier.
