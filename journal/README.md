@@ -282,6 +282,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
+- [A late salvage can undo what was published after an override, or leave lost rows out](bug-late-salvage.md) (open)
 - [A paused member took an old answer for new, and vouched for a backup](bug-old-answer-after-a-pause.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)

@@ -16,6 +16,6 @@ The same went for an origin disk that returned after the regions' salvage.
 An earlier release skips the entry, and the new part of the image.
 
 **Left.** A row is in doubt as before if over a million of its group's were rescued after it, if an earlier release rescued it, or if only one of the two salvages had followed some override.
-The import then fails, and says to salvage all the folders together. So the guide still says to keep them while a region may come back.
+The import then fails, and says to salvage all the folders together. So the guide still says to keep them while a region may come back. A returning disk leaves no folder to keep, which is part of [an open bug](bug-late-salvage.md).
 
 **Not built.** `salvage` could merge an earlier salvage. But an operator who has deleted the folders has usually deleted that too, and a returning disk is merged with no operator at all.

@@ -118,7 +118,7 @@ func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
 		return err
 	}
 	return fmt.Errorf("%d rows were left as the origin has them, because it may have changed them later than the salvaged copies did: "+
-		"keep the salvage, and import it again with --doubtful take to publish them, or --doubtful keep to leave them. "+
+		"keep the salvage, and import it again with --doubtful take to publish them over any such change, or --doubtful keep to leave them. "+
 		"If another salvage has been imported, first salvage the folders of both together. "+
 		"If the origin was loaded from an export of the salvaged cluster, first salvage again with that export among --data, which takes the newer of each row", doubtful)
 }

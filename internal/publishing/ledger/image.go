@@ -49,6 +49,8 @@ type summary struct {
 	Changes   *changes
 	LeftAlone *leftAloneRecord
 	Rescued   []rescueSources `json:",omitempty"`
+	// Written and Deleted are nil unless those records are being kept.
+	Written, Deleted *touchedRecord `json:",omitempty"`
 }
 
 // Freeze is part of group.Machine.
@@ -56,7 +58,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
-	frozen.Rescued = l.rescued.save()
+	frozen.Rescued, frozen.Written, frozen.Deleted = l.rescued.save(), l.written.save(), l.deleted.save()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -113,6 +115,8 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
 	l.rescued.load(saved.Rescued)
+	l.written.load(saved.Written)
+	l.deleted.load(saved.Deleted)
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)

@@ -70,11 +70,12 @@ type Ledger struct {
 	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
-	// leftAlone, rescued and changes are read off the lane by a rescue.
-	leftAlone leftAlone
-	rescued   rescued
-	changes   changes
-	changesMu sync.Mutex
+	// These are read off the lane by a rescue.
+	written, deleted touched
+	leftAlone        leftAlone
+	rescued          rescued
+	changes          changes
+	changesMu        sync.Mutex
 	// grids is used in group 0 only.
 	grids   atomic.Pointer[[]precision.Record]
 	sampler *precision.Sampler
@@ -123,6 +124,8 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.setChanges(changes{})
 	l.leftAlone.load(leftAloneRecord{})
 	l.rescued.load(nil)
+	l.written.load(nil)
+	l.deleted.load(nil)
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
@@ -246,6 +249,8 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		l.setChanges(l.changes.afterPublish(next, p))
 		l.leftAlone.note(next, p, l.unchanged.Positions)
 		l.rescued.note(next, p)
+		l.written.note(next, p.Table, p.keys[:8*p.Writes], l.changes.WrittenBeforeOverride)
+		l.deleted.note(next, p.Table, p.keys[8*p.Writes:], l.changes.DeletedBeforeOverride)
 		l.sample(now, p)
 		for i, held := range l.copies {
 			held.Commit(now, next, l.writes[i])
@@ -264,6 +269,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	}
 	l.issue(l.version.Next(time.Unix(p.Second, 0)))
 	l.setChanges(l.changes.afterDelete(l.version))
+	l.deleted.noteAll(l.version)
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)
 	}

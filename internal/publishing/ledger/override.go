@@ -62,6 +62,8 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 		changed.Rewritten = version
 	}
 	l.setChanges(changed)
+	l.written.begin(changed.Written)
+	l.deleted.begin(changed.Deleted)
 	for _, held := range l.copies {
 		held.CommitOverride(version)
 	}

@@ -184,7 +184,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		if _, known := forks[i]; !known {
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 		}
-		judgements[n] = l.currentChanges().judge(rows, table, alone, earlier, r, forks[i])
+		judgements[n] = l.judge(rows, table, alone, earlier, r, forks[i])
 		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
 			// An import leaves no trace in the rows that it found right, or rightly absent.
 			if c.Imported > forks[i] {
@@ -209,8 +209,17 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	return judgements, true
 }
 
-func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, fork row.Version) Judgement {
+func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, fork row.Version) Judgement {
+	c := l.currentChanges()
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
+	if !exact && changed > fork {
+		record := &l.written
+		if value == nil {
+			record = &l.deleted
+		}
+		changed, exact = record.narrow(table, salvaged.Key, changed)
+		exact = exact && !c.cameFromRescue(changed)
+	}
 	if version := alone.last[salvaged.Key]; value != nil && version > changed {
 		changed, exact = version, true
 	}
@@ -240,7 +249,7 @@ func (c changes) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 		judgement.ChangedBack = judgement.ChangedBack || newer
 	case newer:
 		judgement.Verdict = Lost
-	case salvaged.Version < rescue.source:
+	case rescue.at != 0 && salvaged.Version <= rescue.source:
 		judgement.Verdict = Superseded
 	}
 	return judgement
