@@ -291,7 +291,11 @@ func (v *verdict) checkFailover() {
 	const before, after, gap = 8 * time.Second, time.Second, 1500 * time.Millisecond
 	answered := make([][partitions][]moment, len(v.Hosts))
 	refused := make([][partitions][]moment, len(v.Hosts))
+	swept := make([][]moment, len(v.Hosts)) // For any table and partition.
 	for _, a := range v.Answers {
+		if a.Kind == sweep {
+			swept[a.Host] = append(swept[a.Host], a.Sent)
+		}
 		if a.Kind == sweep && a.Table == exactTable {
 			answered[a.Host][a.Partition] = append(answered[a.Host][a.Partition], a.Sent)
 		}
@@ -303,12 +307,15 @@ func (v *verdict) checkFailover() {
 			}
 		}
 	}
-	steady := func(host, p int, from, to moment) bool {
-		if i, _ := slices.BinarySearch(refused[host][p], from); i < len(refused[host][p]) && refused[host][p][i] < to {
-			return false
-		}
-		i, _ := slices.BinarySearch(answered[host][p], from)
-		for _, at := range answered[host][p][i:] {
+	// within says whether any of some moments is in a span.
+	within := func(moments []moment, from, to moment) bool {
+		i, _ := slices.BinarySearch(moments, from)
+		return i < len(moments) && moments[i] < to
+	}
+	// unbroken says whether some moments cover a span with no gap.
+	unbroken := func(moments []moment, from, to moment) bool {
+		i, _ := slices.BinarySearch(moments, from)
+		for _, at := range moments[i:] {
 			if at-from > gap {
 				return false
 			} else if from = at; from > to {
@@ -317,9 +324,24 @@ func (v *verdict) checkFailover() {
 		}
 		return false
 	}
+	steady := func(host, p int, from, to moment) bool {
+		return !within(refused[host][p], from, to) && unbroken(answered[host][p], from, to)
+	}
+	// On busy cores a sweep takes longer than the gap to come round. Its host is as good as steady if it answered
+	// for other partitions all the while, and for this one at each turn, both before the span and after it.
+	slowlySwept := func(host, p int, from, to moment) bool {
+		i, _ := slices.BinarySearch(answered[host][p], from)
+		j, _ := slices.BinarySearch(answered[host][p], to)
+		if i == 0 || j == len(answered[host][p]) {
+			return false
+		}
+		from, to = answered[host][p][i-1], answered[host][p][j]
+		return !within(refused[host][p], from, to) && unbroken(swept[host], from, to)
+	}
 	// A host can refuse for a moment between two sweeps. So one that refused the Reader counts only if such failures go on.
 	streaks, denied := map[string]Span{}, map[[2]int]Span{}
 	// briefly says whether the host itself denied that very partition in this lookup, and had not been doing so for long.
+	// It may do so for longer if no sweep of the partition was answered meanwhile, which cannot be at a steady host.
 	briefly := func(f Failure, host, p int) bool {
 		if !f.denied(v.Hosts[host].Name, p) {
 			return false
@@ -329,7 +351,7 @@ func (v *verdict) checkFailover() {
 			streak.From = f.Sent
 		}
 		denied[[2]int{host, p}] = Span{streak.From, f.Got}
-		return f.Sent < streak.From+gap
+		return f.Sent < streak.From+gap || !within(answered[host][p], streak.From, f.Sent+1)
 	}
 	for _, f := range v.Failures {
 		var offers, undenied []string
@@ -337,11 +359,15 @@ func (v *verdict) checkFailover() {
 		for _, p := range f.Partitions {
 			offered := false
 			for host, h := range v.Hosts {
-				if h.Region != f.Region || !steady(host, p, f.Sent-before, f.Got+after) {
+				if h.Region != f.Region {
+					continue
+				}
+				isSteady := steady(host, p, f.Sent-before, f.Got+after)
+				if !isSteady && !slowlySwept(host, p, f.Sent-before, f.Got+after) {
 					continue
 				}
 				offer := fmt.Sprintf("%d at %s", p, h.Name)
-				if !offered {
+				if isSteady && !offered {
 					offered, offers = true, append(offers, offer)
 					refusedToo = refusedToo || strings.Contains(f.Err, "host "+h.Name+" is not ready")
 				}

@@ -160,6 +160,9 @@ func (v *verdict) explain(a Answer, s Seen) {
 		}
 		sent = max(sent, v.sinceReplaced(s, w))
 	}
+	if overridden {
+		sent = max(sent, v.lastSafe(s))
+	}
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
 }
 
@@ -181,6 +184,17 @@ func (v *verdict) sinceReplaced(s Seen, w *write) (earliest moment) {
 		}
 	}
 	return earliest
+}
+
+// lastSafe returns when the last write was sent that was safe before an override raised a row.
+// The raised value landed no earlier than that write, even if it is from one that had no answer and was sent long before.
+func (v *verdict) lastSafe(s Seen) (last moment) {
+	for _, w := range v.writes[s.Row] {
+		if w.acked && w.version/era < s.Version/era && !v.mayBeLost(w.Sent, w.Done) {
+			last = max(last, w.Sent)
+		}
+	}
+	return last
 }
 
 // rewritten says whether a value may have been written again after a fact, as happens in rounded tables.

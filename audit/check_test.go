@@ -74,3 +74,37 @@ func TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment(t *testing.T) 
 		}
 	}
 }
+
+func TestAReaderThatLeavesOutRowsIsCaughtThoughTheSweepsAreSlow(t *testing.T) {
+	denied := []Denial{{"a", []int{0, 1}}}
+	for _, c := range []struct {
+		name             string
+		from, length     time.Duration
+		denials          []Denial
+		silent, refusing Span
+		allowed          bool
+	}{
+		{name: "the host did not refuse", from: 30 * second},
+		{name: "it refused for a moment", from: 30 * second, length: second, denials: denied, allowed: true},
+		{name: "it refused for 2 s, between two sweeps", from: 30500 * time.Millisecond, length: 2 * second, denials: denied, allowed: true},
+		{name: "it refused for 2 s, and answered a sweep meanwhile", from: 29 * second, length: 2 * second, denials: denied},
+		{name: "it had been silent for 2 s", from: 30 * second, silent: Span{27100 * time.Millisecond, 29100 * time.Millisecond}, allowed: true},
+		{name: "it refused the next sweep", from: 30500 * time.Millisecond, refusing: Span{32 * second, 34 * second}, allowed: true},
+	} {
+		r := &Record{Hosts: []Host{{}, {Name: "a", Region: "asia"}}}
+		for turn := range 240 { // A sweep takes 3 s to come round, and partition 1 is always refused.
+			at, p := moment(turn)*250*time.Millisecond, turn%partitions
+			if p == 1 || at > c.refusing.From && at < c.refusing.To {
+				r.Refusals = append(r.Refusals, Refusal{1, p, at, true})
+			} else if at <= c.silent.From || at >= c.silent.To {
+				r.Answers = append(r.Answers, Answer{Host: 1, Partition: p, Sent: at, Got: at})
+			}
+		}
+		for at := c.from; at <= c.from+c.length; at += 50 * time.Millisecond {
+			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, "", c.denials})
+		}
+		if v := check(r); (v.counts["partial"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["partial"])
+		}
+	}
+}

@@ -110,6 +110,7 @@ type process struct {
 	cmd     *exec.Cmd
 	started time.Time
 	doomed  atomic.Bool // The audit has asked it to end.
+	flipped atomic.Bool // A bit of its memory was flipped, so it may crash.
 	ended   chan struct{}
 }
 
@@ -319,7 +320,7 @@ func (r *run) start(nodes ...*node) {
 		r.logf("start %s", n)
 		go func() {
 			err := p.cmd.Wait()
-			if n.mayExit.Load() && p.cmd.ProcessState.ExitCode() > 0 {
+			if n.mayExit.Load() && p.cmd.ProcessState.ExitCode() > 0 || p.flipped.Load() && !p.doomed.Load() {
 				r.logf("%s exited (%v): %s", n, err, lastLine(log.Name()))
 			} else if !p.doomed.Load() {
 				r.crashed("%s exited by itself at %s (%v): %s", n, seconds(r.now()), err, lastLine(log.Name()))

@@ -148,3 +148,47 @@ func upgrade(r *run) {
 	roll(shuffled(r.random, r.find(anySite, "relay")))
 	roll(r.find(anySite, "host"))
 }
+
+// upgradeInChaos has the earlier release lose power everywhere. This one starts on what that left, and later on its older folders.
+func upgradeInChaos(r *run) {
+	nodes := r.find(anySite)
+	hold(between(r.random, 1, 10), func() { r.backUp(nodes...) })
+	time.Sleep(between(r.random, 1, 25))
+	end := r.powerOff(shuffled(r.random, nodes)...)
+	for _, n := range nodes {
+		n.upgraded.Store(true)
+	}
+	end()
+	r.awaitReady("P41", limit, r.origins()...)
+	chaos(r)
+}
+
+// wanderingSeats replaces one origin node after another while the rest fail. Each comes back as a spare, perhaps on a folder with an older roster.
+func wanderingSeats(r *run) {
+	move := func(r *run, random *rand.Rand) {
+		n := pick(random, r.origins())
+		if !r.originDisk.TryLock() {
+			return
+		}
+		defer r.rejoin(n)
+		using(one(n), func() {
+			r.backUp(n)
+			paused := random.IntN(3) == 0
+			var end func()
+			if paused {
+				end = r.pause(n)
+			} else {
+				end = r.down(random, n)
+			}
+			time.Sleep(3 * second)
+			r.fault("replace", n)
+			r.command(between(random, 0.5, 8), "replace", n.name) // It may be interrupted, or find no leader.
+			if !paused && random.IntN(2) == 0 {
+				r.spoil(n, random)
+			}
+			end()
+		})
+	}
+	r.chaos(length*3/2, 2, []mischief{move, move, move, badFolder("origin")},
+		[]mischief{isolate("origin"), cutPower("origin"), cutPower("origin"), loseAcknowledgements, breakConnections("origin"), restartOrigin})
+}

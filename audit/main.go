@@ -46,6 +46,9 @@ func main() {
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
 	flags.StringVar(&earlier, "earlier", "", "the program from which the scenario upgrade begins (default the one under audit)")
 	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
+	// --plant shows why a false entry was missed, without a new run. It is off by default because a record is mostly checked again for its
+	// own breaches. Give it with the record of the scenario planted. Nothing was measured, and there is no journal entry.
+	plant := flags.Bool("plant", false, "with a record in which all held, plant the false entries in it")
 	// --inside is how the audit calls itself, and gains a person nothing. It is off by default because a run would then change the
 	// machine's own network. Never give it by hand. Nothing was measured, and there is no journal entry.
 	inside := flags.Bool("inside", false, "play one scenario, in namespaces that are already private")
@@ -63,6 +66,8 @@ func main() {
 		}
 	case *row != "":
 		loadRecord(what).printRow(os.Stdout, *row)
+	case *plant:
+		os.Exit(plantAll(loadRecord(what)))
 	case strings.HasSuffix(what, ".gz"):
 		os.Exit(check(loadRecord(what)).print(os.Stdout))
 	case *inside:

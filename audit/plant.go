@@ -110,6 +110,8 @@ var plants = []plant{
 			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100
 		}
 	}},
+	{"budget", "a link whose senders together are a few bytes over in 10 s", func(r *Record, t *verdict) { overspend(r, r.Senders[0].To) }},
+	{"budget", "the same for the egress", func(r *Record, t *verdict) { overspend(r, "*") }},
 	{"pace", "a link that carries a third more than its budget for half a second", func(r *Record, t *verdict) {
 		r.Paces = append(r.Paces, Budget{Span{r.Settled + time.Hour, never}, r.Senders[0].From, r.Senders[0].To, 12_000})
 		for i := range 2 {
@@ -157,9 +159,32 @@ func plantAll(r *Record) (status int) {
 	return status
 }
 
+// overspend adds a window in which the origin's nodes together send a little more than a budget, and each much less.
+func overspend(r *Record, target string) {
+	const each = 1000
+	at, before := r.Settled+time.Hour, r.Samples[len(r.Samples)-1].Bytes
+	after, bits := slices.Clone(before), -1
+	for i, s := range r.Senders {
+		if s.From == sites[0] && (s.To == target || target == "*") {
+			after[i], bits = after[i]+each, bits+each*8/10
+		}
+	}
+	for i := range r.Budgets {
+		if b := &r.Budgets[i]; b.Source == sites[0] && b.Target == target {
+			b.To = min(b.To, at-time.Minute)
+		}
+	}
+	r.Budgets = append(r.Budgets, Budget{Span{at, never}, sites[0], target, bits})
+	r.Samples = append(r.Samples, Sample{Span{at, at}, before}, Sample{Span{at + 10*time.Second, at + 10*time.Second}, after})
+}
+
 // leaveOut has a Reader lack partitions 0 and 1 for some time, in which the sweeps were refused only the second.
 func leaveOut(r *Record, length time.Duration, denials []Denial) {
 	from := r.Settled - 10*time.Second
+	// It begins just before a sweep of the first, so that one falls within its length however slow they are.
+	from = r.Answers[slices.IndexFunc(r.Answers, func(a Answer) bool {
+		return a.Kind == sweep && a.Host == aHost && a.Table == exactTable && a.Partition == 0 && a.Sent >= from
+	})].Sent - 1
 	for host := range r.Hosts {
 		r.Refusals = append(r.Refusals, Refusal{host, 1, from, true})
 	}

@@ -82,10 +82,11 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.readLogs()
 	verdict := check(&r.record)
 	status := verdict.print(os.Stdout)
-	if len(verdict.counts) > 0 {
-		r.record.save(filepath.Join(out, "record.gz"))
-	} else if s.plant {
+	if len(verdict.counts) == 0 && s.plant {
 		status = plantAll(&r.record)
+	}
+	if len(verdict.counts) > 0 || s.plant {
+		r.record.save(filepath.Join(out, "record.gz"))
 	}
 	return status
 }
@@ -330,14 +331,27 @@ func (r *run) published(promise string, patience time.Duration) (end func()) {
 	}
 }
 
+// fullest returns the greatest part of a budget that any window has spent so far.
+func (r *run) fullest() float64 {
+	v := &verdict{breaches: map[string][]string{}, counts: map[string]int{}}
+	r.update(func(record *Record) {
+		v.Record = &Record{Senders: record.Senders, Samples: record.Samples, Budgets: slices.Clone(record.Budgets)}
+	})
+	v.checkBudgets()
+	return v.fullest
+}
+
 var crashLine = regexp.MustCompile(`(?m)^(panic:|fatal error:|.*DATA RACE|.*panic serving).*$`)
 
 // readLogs finds the panics of nodes that the audit ended before it noticed.
 func (r *run) readLogs() {
 	for _, n := range r.nodes {
 		log, _ := os.ReadFile(filepath.Join(r.out, n.name+".log"))
-		if line := crashLine.Find(log); line != nil {
-			r.crashed("%s logged %s", n, bytes.TrimSpace(line))
+		for life := range bytes.SplitSeq(log, []byte("--- started at ")) {
+			unflipped, _, _ := bytes.Cut(life, []byte(flippedMark))
+			if line := crashLine.Find(unflipped); line != nil {
+				r.crashed("%s logged %s", n, bytes.TrimSpace(line))
+			}
 		}
 	}
 }

@@ -127,8 +127,12 @@ var scenarios = []scenario{
 	{name: "names-return", about: "a shard's relays are replaced and then listed again, while hosts restart on old folders", layout: with(either, small), play: namesReturn},
 	{name: "region-returns", about: "a region is taken out of the files while it runs, and is added again", layout: with(either, small, shortBound), play: regionReturns},
 	{name: "upgrade", about: "every node goes from the program of --earlier to this one, among cuts", layout: with(either, small, longBound, fromEarlier), play: upgrade},
+	{name: "upgrade-in-chaos", about: "the program of --earlier loses power everywhere; this one takes over its folders, among all kinds of fault", layout: with(either, small, disks, fromEarlier), play: upgradeInChaos},
+	{name: "wandering-seats", about: "of five origin nodes one after another is replaced and comes back, among cuts and losses of power", layout: with(direct, small, disks, longBound, fiveOrigins), play: wanderingSeats},
 	{name: "audits", about: "all kinds of fault, while every copy is audited every few seconds and tombstones expire", layout: with(either, small, shortBound, spare, feeds("audit_every: 3s")), play: chaos},
 	{name: "plain-feeds", about: "all kinds of fault, with oldest-first, raw rows and no refills", layout: with(either, small, shortBound, spare, feeds("policy: oldest-first, coding: raw, refill: off")), play: chaos},
+	{name: "flips", about: "bits flip anywhere in the memory of running nodes, among cuts that outlast the bound", layout: with(either, small, shortBound, threeOrigins), play: flips(anyWord)},
+	{name: "flipped-versions", about: "as flips, but only in versions, frontiers, floors and marks", layout: with(either, small, shortBound, threeOrigins), play: flips(anyVersion)},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
@@ -185,6 +189,7 @@ func with(base func(*rand.Rand) layout, changes ...func(*layout)) func(*rand.Ran
 
 func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000 }
 func threeOrigins(l *layout)     { l.origins = 3 }
+func fiveOrigins(l *layout)      { l.origins = 5 }
 func heavy(l *layout)            { l.load = 170 }
 func spare(l *layout)            { l.budget *= 4 }
 func largeLayers(l *layout)      { l.layer, l.budget, l.egress = 750_000, 6*l.budget, 6*l.egress }
@@ -230,7 +235,13 @@ func longBound(l *layout)  { l.bound = 150 * second }
 func tightBound(l *layout) { l.bound = 30 * second }
 
 func control(r *run) {
-	hold(40*second, r.served("P7"), r.published("P28", 5*second))
+	endServed, endPublished := r.served("P7"), r.published("P28", 5*second)
+	time.Sleep(40 * second)
+	// A budget that is 3% lower is broken only once some window has been over 97% full, which a full link is only just.
+	for until := time.Now().Add(limit); r.fullest() <= 0.97 && time.Now().Before(until); {
+		time.Sleep(second)
+	}
+	hold(0, endServed, endPublished)
 }
 
 func chaos(r *run) {
