@@ -225,9 +225,19 @@ func someRow(r *Record, host int, fits func(Seen) bool) *Seen {
 }
 
 // hotRow returns a row of the exact table that aHost holds, that was often written, and that exists at the end.
+// The origin must say so too, since a delete that had no answer leaves no fact.
 func hotRow(t *verdict) int32 {
+	atTheEnd := make([]Seen, len(t.Rows))
+	for _, a := range t.Answers {
+		for _, s := range a.Rows {
+			if a.Host == origin {
+				atTheEnd[s.Row] = s
+			}
+		}
+	}
 	for row, facts := range t.facts {
-		if n := len(facts); n > 10 && found(facts[n-1].Seen) && found(facts[n-2].Seen) && slices.Contains(t.Hosts[aHost].Partitions, t.Rows[row].Partition) {
+		if n := len(facts); n > 10 && found(facts[n-1].Seen) && found(facts[n-2].Seen) && atTheEnd[row] == facts[n-1].Seen &&
+			slices.Contains(t.Hosts[aHost].Partitions, t.Rows[row].Partition) {
 			return int32(row)
 		}
 	}
