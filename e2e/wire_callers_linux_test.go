@@ -91,9 +91,6 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 
 // The same job runs on an origin node's machine, and tries a relay.
 func TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, `while a caller kept trying, europe>training was over its budget`) {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
 	machine, relay, back := r.in(wireOrigin)[0].Machine, r.in("europe")[0], wireToEurope.Reverse()
 

@@ -260,6 +260,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](bug-last-changes-left-out.md)
+- [A late salvage can undo what was published after an override, or leave lost rows out](bug-late-salvage.md) (open)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
@@ -269,34 +270,30 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
 - [A drop that the origin had lost was undone in silence](bug-lost-drop-passed-over.md)
 - [One malformed frame switched off the count of a connection's memory](bug-malformed-headers.md)
-- [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
 - [`mark` raised on each TorchRec rank that had no part of the table](bug-mark-on-another-rank.md)
-- [A restored origin acknowledges publishes although relays are ahead of it, if they have no seal for that](bug-marks-without-seals.md) (open)
+- [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
 - [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
+- [A paused member took an old answer for new, and vouched for a backup](bug-old-answer-after-a-pause.md)
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
-- [A late salvage can undo what was published after an override, or leave lost rows out](bug-late-salvage.md) (open)
-- [A paused member took an old answer for new, and vouched for a backup](bug-old-answer-after-a-pause.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
-- [`load_dense` can take an earlier release's import for another layout](bug-plain-weights-under-a-layout.md) (open)
-- [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
-- [A running reader never learns of new relays if all the old ones are gone](bug-reader-never-finds-new-relays.md) (open)
+- [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
-- [A refused caller on a node's machine can put a link over its budget](bug-refused-caller-on-a-nodes-machine.md) (open)
+- [A refused caller on a node's machine put a link over its budget](bug-refused-caller-on-a-nodes-machine.md)
 - [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)

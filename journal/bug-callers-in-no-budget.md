@@ -16,4 +16,4 @@ At first only plain hosts did so. A tester then put a link at 3.8 times its budg
 **Cost.** Such a caller sees timeouts in place of the reason. If its address is shared with a host or an unlisted relay, as behind NAT, that node's new connections wait too.
 
 **What it leaves.** [The first tries](bug-first-try-of-a-refused-client.md) of each address. A node blocks 128 addresses at a time, and only on Linux, where the kernel allows socket filters. It resets the others without a word.
-The address of a listed origin node or relay is never blocked, since the kernel cannot tell a feed's SYN from a client's. So a client on such a machine that keeps trying is [only charged for](bug-refused-caller-on-a-nodes-machine.md).
+At first the address of a listed origin node or relay [was never blocked](bug-refused-caller-on-a-nodes-machine.md).

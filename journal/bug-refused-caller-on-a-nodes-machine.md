@@ -1,12 +1,14 @@
-# A refused caller on a node's machine can put a link over its budget
+# A refused caller on a node's machine put a link over its budget
 
-**Open.** A client on the machine of a listed origin node or relay tries a node of another site some hundreds of times a second. The refusals took 4.5 times a budget of 400 kbit/s.
+**How it showed.** A client on the machine of a listed origin node or relay tried a node of another site some hundreds of times a second. The refusals took 4.5 times a budget of 400 kbit/s.
 
 **Found by.** A tester of [the fix for other callers](bug-callers-in-no-budget.md).
 
-**Cause.** That fix drops an address's SYNs. The kernel cannot tell a feed's SYN from a client's, so a listed node's address is spared. The refusals are charged to the link, which slows the feeds, but not them.
+**Cause.** That fix drops an address's SYNs. The kernel could not tell a feed's SYN from a client's, so a listed node's address was spared.
 
-**Why it is not fixed.** To block that address would keep its feeds from connecting for as long as the client tries, and so take a region past the bound.
-Feeds could dial from a range of source ports that the filter passes. That needs a change at both ends, and has not been built.
+**Fix.** Feeds are dialled from source ports of 61000 and up, which Linux gives to no socket unasked. A node's address is now blocked like any other, but [the filter](../internal/network/port/syn_linux.go) passes its SYNs from those ports.
 
-**Test.** `TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget` is expected to fail.
+**Tests.** `TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget`, `TestAFeedIsDialledFromAPortThatABlockedAddressMayUse` and `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes`.
+
+**Cost.** While a client on its machine keeps trying, a node of an earlier release, or one behind a NAT that changes ports, can open a new feed only between one minute's block and the next. Open feeds go on.
+A feed may hold a port of 61000 or more on which another program wants to listen. Where `ip_local_port_range` has been widened to take in those ports, that share of a client's tries is still answered, by a reset.

@@ -167,3 +167,10 @@ It now logs that version first, as a leader [does](bug-second-salvage.md). Its a
 `TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup` was expected to fail. It wrote two relays' claims by hand, and they were those of a thief and its sibling, which `TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay` forbids to halt a group.
 The [fix](bug-marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.
 The first three still fail with their bugs put back: the fence left out of the ledger's verdicts (for the old leader's folder, also the import and what an election has made void), the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+
+## A client at a node's address
+
+**Not yet checked** by someone who did not write the change.
+
+`TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes` required that any try from a node's address is answered, which was [the bug](bug-refused-caller-on-a-nodes-machine.md).
+It now requires that of a try from a feed's port, and that a client's is not. From any other address, neither may be answered.

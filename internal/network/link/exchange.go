@@ -18,10 +18,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
@@ -31,6 +34,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
+	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -110,7 +114,15 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 	}
 }
 
+// dial comes from a port that marks a feed, if it finds one that is free.
 func dial(ctx context.Context, address string) (net.Conn, error) {
+	for range 8 {
+		from := &net.TCPAddr{Port: port.FirstFeedPort + rand.IntN(1<<16-port.FirstFeedPort)}
+		conn, err := (&net.Dialer{KeepAlive: -1, LocalAddr: from}).DialContext(ctx, "tcp", address)
+		if failed, ok := errors.AsType[*os.SyscallError](err); !ok || failed.Syscall != "bind" && failed.Err != syscall.EADDRNOTAVAIL {
+			return conn, err
+		}
+	}
 	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 }
 

@@ -23,13 +23,21 @@ const (
 	mostRefused = 4096
 )
 
+// FirstFeedPort begins the source ports that feeds are dialled from. They lie above those that Linux gives out unasked,
+// so a node's feeds get through while a client on its machine is blocked.
+const FirstFeedPort = 61000
+
 // blocklist counts refusals, and keeps the listener's filter. It is safe for concurrent use.
 type blocklist struct {
 	listener *net.TCPListener
+	// isNode reports whether a listed origin node or relay has an address.
+	isNode func(netip.Addr) bool
 
 	mu      sync.Mutex
 	refused map[netip.Addr]*refusedCaller
 	blocked []netip.Addr
+	// nodes is those of them that were a node's at the last release.
+	nodes []netip.Addr
 }
 
 type refusedCaller struct {
@@ -39,7 +47,7 @@ type refusedCaller struct {
 }
 
 func newBlocklist(listener *net.TCPListener) *blocklist {
-	return &blocklist{listener: listener, refused: map[netip.Addr]*refusedCaller{}}
+	return &blocklist{listener: listener, isNode: func(netip.Addr) bool { return false }, refused: map[netip.Addr]*refusedCaller{}}
 }
 
 // note counts a refusal. It reports whether the caller is still to be told the reason.
@@ -58,7 +66,7 @@ func (b *blocklist) note(caller, called netip.Addr, now time.Time) (tell bool) {
 	if entry.refusals == freeRefusals && len(b.blocked) < mostBlocked {
 		entry.until = now.Add(blockFor)
 		b.blocked = append(b.blocked, caller)
-		dropSYNs(b.listener, b.blocked)
+		dropSYNs(b.listener, b.blocked, b.isNode)
 	}
 	return entry.refusals <= freeRefusals
 }
@@ -70,10 +78,11 @@ func (b *blocklist) release(now time.Time, served func(caller, called netip.Addr
 	maps.DeleteFunc(b.refused, func(caller netip.Addr, entry *refusedCaller) bool {
 		return !now.Before(entry.until) || served(caller, entry.called)
 	})
-	before := len(b.blocked)
+	before, nodes := len(b.blocked), b.nodes
 	b.blocked = slices.DeleteFunc(b.blocked, func(caller netip.Addr) bool { return b.refused[caller] == nil })
-	if len(b.blocked) != before {
-		dropSYNs(b.listener, b.blocked)
+	b.nodes = slices.DeleteFunc(slices.Clone(b.blocked), func(caller netip.Addr) bool { return !b.isNode(caller) })
+	if len(b.blocked) != before || !slices.Equal(b.nodes, nodes) {
+		dropSYNs(b.listener, b.blocked, b.isNode)
 	}
 }
 
@@ -87,7 +96,7 @@ func (p *Port) keepReleasing(ctx context.Context) {
 			return
 		case now := <-ticker.C:
 			p.blocklist.release(now, func(caller, called netip.Addr) bool {
-				return p.Sites.Place(caller, called) == p.Sites.Own() || p.Sites.HasNode(caller)
+				return p.Sites.Place(caller, called) == p.Sites.Own()
 			})
 		}
 	}

@@ -2,9 +2,11 @@ package port
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -109,8 +111,23 @@ func TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes(t 
 				t.Fatal(err)
 			}
 		}
-		if err := try(2 * time.Second); (err == nil) != wantAnswer {
-			t.Errorf("with a node at %s, one more try got the error %v", node, err)
+		if err := try(2 * time.Second); err == nil {
+			t.Errorf("with a node at %s, a client's next try was answered", node)
+		}
+		dialer := net.Dialer{Timeout: 2 * time.Second}
+		for from := FirstFeedPort; ; from++ {
+			dialer.LocalAddr = &net.TCPAddr{Port: from}
+			conn, err := dialer.Dial("tcp", p.Address())
+			if errors.Is(err, syscall.EADDRINUSE) {
+				continue
+			}
+			if (err == nil) != wantAnswer {
+				t.Errorf("with a node at %s, a feed got the error %v", node, err)
+			}
+			if err == nil {
+				conn.Close()
+			}
+			break
 		}
 		stop()
 		<-served

@@ -48,9 +48,7 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 	if p.Charge != nil && site != "" {
 		p.Charge(site, refusalBytes)
 	}
-	// To block a node's address would cut its feeds, for the sake of a scrape on the same machine.
-	caller := addressOf(conn.RemoteAddr())
-	if !p.Sites.HasNode(caller) && !p.blocklist.note(caller, addressOf(conn.LocalAddr()), time.Now()) {
+	if !p.blocklist.note(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr()), time.Now()) {
 		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"path"
 	"slices"
 	"sync"
@@ -130,6 +131,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
 	p.evictions, p.blocklist = newEvictions(p.Metrics), newBlocklist(p.listener)
+	p.blocklist.isNode = func(caller netip.Addr) bool { return p.Sites.HasNode(caller) }
 	p.GRPC = grpc.NewServer(slices.Concat(p.defaultOptions(), options)...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.HTTP.Handle("GET /metrics", rendered(promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{})))

@@ -19,9 +19,9 @@ func limitAnswersToSYNs(_, _ string, listener syscall.RawConn) error {
 	})
 }
 
-// dropSYNs has the kernel ignore new connections from just these addresses.
+// dropSYNs has the kernel ignore new connections from just these addresses, but for feeds from those that isNode names.
 // An accepted socket inherits the filter, which passes every packet of an open connection.
-func dropSYNs(listener *net.TCPListener, callers []netip.Addr) {
+func dropSYNs(listener *net.TCPListener, callers []netip.Addr, isNode func(netip.Addr) bool) {
 	raw, err := listener.SyscallConn()
 	if err != nil {
 		return // it is closed
@@ -30,14 +30,14 @@ func dropSYNs(listener *net.TCPListener, callers []netip.Addr) {
 		// Where a kernel or sandbox allows no filter, callers are still reset without a word.
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 		if len(callers) > 0 {
-			program := synFilter(callers)
+			program := synFilter(callers, isNode)
 			_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 		}
 	})
 }
 
 // synFilter returns a classic BPF program. It sees a packet from the TCP header on, and the IP header at a special offset.
-func synFilter(callers []netip.Addr) []unix.SockFilter {
+func synFilter(callers []netip.Addr, isNode func(netip.Addr) bool) []unix.SockFilter {
 	const (
 		tcpFlags, syn      = 13, 0x02
 		ipHeader           = 0xFFF00000 // SKF_NET_OFF
@@ -48,18 +48,25 @@ func synFilter(callers []netip.Addr) []unix.SockFilter {
 	pass, drop := unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET}
 	var of4, of6 []unix.SockFilter
 	for _, caller := range callers {
-		address := caller.AsSlice()
+		address, verdict := caller.AsSlice(), []unix.SockFilter{drop}
+		if isNode(caller) {
+			verdict = []unix.SockFilter{
+				{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS}, // the source port
+				{Code: unix.BPF_JMP | unix.BPF_JGE, K: FirstFeedPort, Jf: 1},
+				pass, drop,
+			}
+		}
 		if caller.Is4() {
-			of4 = append(of4, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address), Jf: 1}, drop)
+			of4 = append(append(of4, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address), Jf: uint8(len(verdict))}), verdict...)
 			continue
 		}
-		// A word that differs skips the other words of this address, and its drop.
+		// A word that differs skips the other words of this address, and its verdict.
 		for word := range 4 {
 			of6 = append(of6,
 				unix.SockFilter{Code: loadWord, K: source6 + uint32(4*word)},
-				unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(2*(3-word) + 1)})
+				unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(2*(3-word) + len(verdict))})
 		}
-		of6 = append(of6, drop)
+		of6 = append(of6, verdict...)
 	}
 	of4 = slices.Concat([]unix.SockFilter{{Code: loadWord, K: source4}}, of4, []unix.SockFilter{pass})
 	return slices.Concat([]unix.SockFilter{

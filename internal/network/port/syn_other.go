@@ -10,4 +10,4 @@ import (
 
 func limitAnswersToSYNs(_, _ string, _ syscall.RawConn) error { return nil }
 
-func dropSYNs(*net.TCPListener, []netip.Addr) {}
+func dropSYNs(*net.TCPListener, []netip.Addr, func(netip.Addr) bool) {}
