@@ -241,6 +241,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
+- [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)

@@ -35,7 +35,7 @@ type testimonies struct {
 }
 
 type testifier struct {
-	byGroup map[int][]Testimony
+	byGroup [][]history.Thrice[Testimony]
 	heard   time.Duration
 	// lacked is the claims whose rows the relay is about to be told to set aside.
 	lacked []*wire.Claim
@@ -87,13 +87,13 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	}
 	// A relay names a few terms for each group. Judging more would only cost the groups time.
 	const mostPerGroup = 64
-	relay := &testifier{byGroup: map[int][]Testimony{}, heard: now}
+	relay := &testifier{byGroup: make([][]history.Thrice[Testimony], n.options.Shape().Groups), heard: now}
 	for _, claim := range slices.Concat(frame.Claims.Seals, frame.Claims.Claims) {
 		if group := int(claim.Group); group < n.options.Shape().Groups && len(relay.byGroup[group]) < mostPerGroup {
-			relay.byGroup[group] = append(relay.byGroup[group], Testimony{
+			relay.byGroup[group] = append(relay.byGroup[group], history.Keep(Testimony{
 				Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), MAC: claim.Mac,
 				Hearsay: frame.Claims.KeepsSeals && claim.Kind != wire.Claim_KIND_SEALED, Heard: now,
-			})
+			}))
 		}
 	}
 	n.testimonies.mu.Lock()
@@ -118,7 +118,11 @@ func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
 
 // Testimonies returns what the connected relays have claimed about a group.
 func (n *Node) Testimonies(group int) (all []Testimony) {
-	n.eachTestifier(func(_ string, relay *testifier) { all = append(all, relay.byGroup[group]...) })
+	n.eachTestifier(func(_ string, relay *testifier) {
+		for _, kept := range relay.byGroup[group] {
+			all = append(all, kept.Get())
+		}
+	})
 	return all
 }
 

@@ -27,6 +27,29 @@ func claimsIntact(message *wire.Message) bool {
 	return true
 }
 
+// SumOfClaims returns the checksum of a frame's claims and seals.
+func SumOfClaims(claims *wire.Claims) uint32 {
+	var sum wordSum
+	for _, list := range [][]*wire.Claim{claims.Claims, claims.Seals} {
+		sum = sum.add(uint64(len(list)))
+		for _, c := range list {
+			sum = sum.add(c.Term, c.Version, uint64(c.Group), uint64(c.Kind), c.Mac)
+		}
+	}
+	if claims.KeepsSeals {
+		sum = sum.add(1)
+	}
+	return sum.finish()
+}
+
+// CheckClaims returns an error if a frame's claims have a checksum, and fail it.
+func CheckClaims(claims *wire.Claims) error {
+	if claims.GetChecksum() != 0 && claims.Checksum != SumOfClaims(claims) {
+		return errDamagedClaim
+	}
+	return nil
+}
+
 func sumOfStart(start *wire.Start) uint32 {
 	sum := wordSum(0).add(start.Frontier, start.Horizon, start.Restamped)
 	if start.Unverified {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -68,6 +69,7 @@ func (n *Node) listClaims(now time.Duration) {
 	listed.Seals, listed.KeepsSeals = n.listSeals()
 	// A seal is less than twice the size of a claim.
 	listed.Claims = listed.Claims[:min(len(listed.Claims), max(0, mux.MaxClaims(n.options.Partitions)-2*len(listed.Seals)))]
+	listed.Checksum = feed.SumOfClaims(listed) // now, since they wait here, and several connections share them
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

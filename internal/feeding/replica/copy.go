@@ -46,6 +46,7 @@ type Copy struct {
 	// audits counts the audits of this copy that have finished.
 	audits     int
 	divergence divergence
+	spareTerms spareTerms
 	doubting   doubting
 	lostRows   lostRows
 	lastCopy   lastCopy
@@ -128,6 +129,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	if c.closed {
 		return
 	}
+	c.mendTerms()
 	c.Partition.Rows.ContinueSearch()
 	c.RepairIfDamaged(now)
 	c.endRemoved()

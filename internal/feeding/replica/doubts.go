@@ -62,11 +62,13 @@ type doubt struct {
 type doubting struct {
 	// known is the highest mark that the copy has had, in this life or an earlier one.
 	// Invariant: it moves on only while the copy covers it, so a loss is not forgotten.
-	known  history.Claim
+	known  history.Thrice[history.Claim]
 	doubts []doubt
 	// distrustUntil is the last time that a proved doubt ended, or zero.
 	distrustUntil time.Duration
 }
+
+func (c *Copy) known() history.Claim { return c.doubting.known.Get() }
 
 // covers counts an override only once the frontier has passed it. Until then the rows are still the old ones.
 func (c *Copy) covers(claim history.Claim) bool {
@@ -94,8 +96,8 @@ func (n *Node) Known() map[partition.ID]history.Claim {
 	known := map[partition.ID]history.Claim{}
 	for c := range n.Copies {
 		c.RLock()
-		if c.doubting.known.Version != 0 {
-			known[c.ID] = c.doubting.known
+		if claim := c.known(); claim.Version != 0 {
+			known[c.ID] = claim
 		}
 		c.RUnlock()
 	}
@@ -106,11 +108,12 @@ func (n *Node) Known() map[partition.ID]history.Claim {
 func (n *Node) Recall(now time.Duration, known map[partition.ID]history.Claim) {
 	for c := range n.Copies {
 		c.Lock()
-		c.doubting.known = known[c.ID]
-		if rows := c.Partition.Rows; c.doubting.known.Version == 0 {
-			c.doubting.known = rows.History.ClaimOf(rows.Frontier) // the folder is of an earlier release, or has lost that file
+		claim := known[c.ID]
+		if rows := c.Partition.Rows; claim.Version == 0 {
+			claim = rows.History.ClaimOf(rows.Frontier) // the folder is of an earlier release, or has lost that file
 		}
-		c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, c.doubting.known}, source: fromFolder, heard: now})
+		c.doubting.known = history.Keep(claim)
+		c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, claim}, source: fromFolder, heard: now})
 		c.Unlock()
 	}
 }
@@ -173,8 +176,8 @@ func (c *Copy) hearSubscriber(now time.Duration, peer *Peer, request *wire.Subsc
 // hearProgress follows a Progress that has been applied. Its doubts replace those of the last from the same source.
 func (in *Inbound) hearProgress(now time.Duration, progress *wire.Progress) {
 	c := in.copy
-	if newest := c.Partition.Timeline.Newest(); newest > c.doubting.known.Version && c.covers(c.doubting.known) {
-		c.doubting.known = c.Partition.Rows.History.ClaimOf(newest)
+	if newest := c.Partition.Timeline.Newest(); newest > c.known().Version && c.covers(c.known()) {
+		c.doubting.known = history.Keep(c.Partition.Rows.History.ClaimOf(newest))
 		c.lostRows.found = false
 	}
 	if len(progress.Doubts) == 0 && len(c.doubting.doubts) == 0 {
@@ -270,8 +273,8 @@ func (c *Copy) Claims(now time.Duration) (claims []*wire.Claim, routine bool) {
 			claims = append(claims, encoded)
 		}
 	}
-	routine = c.isCurrent(now) && c.covers(c.doubting.known)
-	add(wire.Claim_KIND_KNOWN, c.doubting.known)
+	routine = c.isCurrent(now) && c.covers(c.known())
+	add(wire.Claim_KIND_KNOWN, c.known())
 	if c.isSetAside() {
 		add(wire.Claim_KIND_SET_ASIDE, c.heldClaim())
 		routine = false

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
@@ -29,6 +30,25 @@ type divergence struct {
 	// onLostLog is whether the origin's marks reach only such senders, and not this copy.
 	onLostLog   debounce.Value[bool]
 	nextWarning time.Duration
+}
+
+// spareTerms is two more copies of a history's terms. A flipped id would put a relay on a log that never was, and make it a witness.
+type spareTerms struct {
+	// of is the slice that they were made from. No history is changed in place, so only a flip makes it differ from them.
+	of, first, second []history.Term
+}
+
+// mendTerms undoes a flip in the copy's terms since the last tick.
+func (c *Copy) mendTerms() {
+	terms, spare := &c.Partition.Rows.History.Terms, &c.spareTerms
+	if len(*terms) > 0 && len(*terms) == len(spare.of) && &(*terms)[0] == &spare.of[0] && slices.Equal(spare.first, spare.second) {
+		if slices.Equal(*terms, spare.first) {
+			return
+		}
+		c.Log.Warn("mended a term that was damaged in memory: check this machine's memory")
+		*terms = spare.first
+	}
+	*spare = spareTerms{*terms, slices.Clone(*terms), slices.Clone(*terms)}
 }
 
 // Position returns how far the copy has got, and by which terms.

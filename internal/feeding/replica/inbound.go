@@ -62,8 +62,8 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	}
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.Partition.Subscribe()
-	if c.doubting.known.Version != 0 {
-		request.Known = EncodeClaim(c.doubting.known)
+	if known := c.known(); known.Version != 0 {
+		request.Known = EncodeClaim(known)
 	}
 	if peer.Local() {
 		request.TakesForwarded = true

@@ -234,9 +234,15 @@ func (p endpoint) WriteTrailer(frame *wire.Frame) {
 			hooks.WriteTrailer(p.Peer, frame)
 		}
 	}
+	if claims := frame.Claims; claims != nil && claims.Checksum == 0 {
+		claims.Checksum = feed.SumOfClaims(claims)
+	}
 }
 
 func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
+	if err := feed.CheckClaims(frame.Claims); err != nil {
+		return err
+	}
 	if frame.Offer != nil {
 		p.offer.Store(offerFrom(frame.Offer))
 	}

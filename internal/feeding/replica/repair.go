@@ -80,5 +80,5 @@ func (c *Copy) CheckCeiling(now time.Duration) {
 
 func (c *Copy) sampleCeiling() ceilingSample {
 	rows := c.Partition.Rows
-	return ceilingSample{version: rows.Ceiling(), issued: min(max(rows.Frontier, c.doubting.known.Version), rows.Ceiling())}
+	return ceilingSample{version: rows.Ceiling(), issued: min(max(rows.Frontier, c.known().Version), rows.Ceiling())}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,11 +31,26 @@ const (
 
 // sealing is the seals that a relay keeps, by group.
 type sealing struct {
-	mu         sync.Mutex
-	kept       map[int]history.Seals
+	mu sync.Mutex
+	// kept is no map, whose keys could flip too.
+	kept       []history.Thrice[history.Seals]
 	passedOnAt map[int]time.Duration
 	// incomplete says that the folder had versions and no seals, and that no origin node has sent one since.
 	incomplete bool
+}
+
+func (s *sealing) of(group int) history.Seals {
+	if group >= len(s.kept) {
+		return history.Seals{}
+	}
+	return s.kept[group].Get()
+}
+
+func (s *sealing) keep(group int, seals history.Seals) {
+	for group >= len(s.kept) {
+		s.kept = append(s.kept, history.Thrice[history.Seals]{})
+	}
+	s.kept[group] = history.Keep(seals)
 }
 
 // Seals returns the seals that the node has, and whether they go with all its versions. They are its folder's to remember.
@@ -44,11 +58,13 @@ func (n *Node) Seals() (kept map[int]history.Seals, complete bool) {
 	s := &n.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	complete = !s.incomplete
-	for _, seals := range s.kept {
-		complete = complete && !seals.Unsealed
+	kept, complete = map[int]history.Seals{}, !s.incomplete
+	for group := range s.kept {
+		if seals := s.of(group); seals != (history.Seals{}) {
+			kept[group], complete = seals, complete && !seals.Unsealed
+		}
 	}
-	return maps.Clone(s.kept), complete
+	return kept, complete
 }
 
 // RecallSeals gives the node the seals of an earlier life. Call it after Recall.
@@ -57,7 +73,10 @@ func (n *Node) RecallSeals(kept map[int]history.Seals) {
 	s := &n.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.kept, s.incomplete = maps.Clone(kept), incomplete
+	s.incomplete = incomplete
+	for group := range n.options.Shape().Groups {
+		s.keep(group, kept[group])
+	}
 }
 
 // KeepSeals takes the seals in a frame from an origin node or a relay. Call it for every frame, even if claims is nil.
@@ -71,23 +90,20 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	s := &n.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.kept == nil {
-		s.kept = map[int]history.Seals{}
-	}
 	if s.passedOnAt == nil {
 		s.passedOnAt = map[int]time.Duration{}
 	}
 	for group := 0; unsealed && group < n.options.Shape().Groups; group++ {
-		kept := s.kept[group]
+		kept := s.of(group)
 		kept.Unsealed = true
-		s.kept[group] = kept
+		s.keep(group, kept)
 	}
 	for _, encoded := range seals {
 		if encoded.Group >= uint32(n.options.Shape().Groups) {
 			continue
 		}
 		group, seal := int(encoded.Group), DecodeSeal(encoded)
-		kept := s.kept[group]
+		kept := s.of(group)
 		at, dated := s.passedOnAt[group]
 		switch {
 		case from.Remote.Role == Origin:
@@ -99,7 +115,7 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 		case !dated:
 			s.passedOnAt[group] = now
 		}
-		s.kept[group] = kept
+		s.keep(group, kept)
 	}
 }
 
@@ -112,7 +128,7 @@ func (n *Node) SealsToPassOn(to *Peer) NewestSeals {
 		s := &n.sealing
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		kept := s.kept[group]
+		kept := s.of(group)
 		if kept.PassedOn.Version > kept.Direct.Version {
 			return kept.PassedOn
 		}

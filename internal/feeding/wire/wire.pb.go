@@ -402,7 +402,9 @@ type Claims struct {
 	Seals  []*Claim               `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The relay has kept seals for as long as it has had the versions that it claims. An older release has not.
 	// From an origin node, in its first frame: it makes seals.
-	KeepsSeals    bool `protobuf:"varint,3,opt,name=keeps_seals,json=keepsSeals,proto3" json:"keeps_seals,omitempty"`
+	KeepsSeals bool `protobuf:"varint,3,opt,name=keeps_seals,json=keepsSeals,proto3" json:"keeps_seals,omitempty"`
+	// Of the other fields; see feed.SumOfClaims. An older release leaves it out.
+	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Claims) GetKeepsSeals() bool {
 		return x.KeepsSeals
 	}
 	return false
+}
+
+func (x *Claims) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // SignedCatalog is an encoded catalog, and under TLS an origin node's signature of it.
@@ -3584,12 +3593,13 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"KIND_HOSTS\x10\x04\x12\x0f\n" +
 	"\vKIND_SEALED\x10\x05\x12\x12\n" +
-	"\x0eKIND_PASSED_ON\x10\x06\"\x81\x01\n" +
+	"\x0eKIND_PASSED_ON\x10\x06\"\x9d\x01\n" +
 	"\x06Claims\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06claims\x12)\n" +
 	"\x05seals\x18\x02 \x03(\v2\x13.freshet.wire.ClaimR\x05seals\x12\x1f\n" +
 	"\vkeeps_seals\x18\x03 \x01(\bR\n" +
-	"keepsSeals\"G\n" +
+	"keepsSeals\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"G\n" +
 	"\rSignedCatalog\x12\x18\n" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +

@@ -37,15 +37,16 @@ func (k *Key) seal(claim history.Claim) history.Seal {
 type sealing struct {
 	keys []Key
 	// newest is made as its version is issued, so that no bit that flips later is sealed.
-	newest  history.Seal
+	newest  history.Thrice[history.Seal]
 	feeding bool
 }
 
 func (l *Refusals) sealNewest() {
-	l.newest = history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
+	newest := history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
 	if len(l.keys) > 0 {
-		l.newest = l.keys[len(l.keys)-1].seal(l.newest.Claim)
+		newest = l.keys[len(l.keys)-1].seal(newest.Claim)
 	}
+	l.newest = history.Keep(newest)
 }
 
 // isSealed reports whether a claim is in this group's own words.
@@ -94,7 +95,7 @@ func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.
 	if witnesses := l.witnesses(); halting(witnesses) != nil || slices.ContainsFunc(witnesses, inRegion) {
 		return history.Seal{}
 	}
-	return l.newest
+	return l.newest.Get()
 }
 
 // Borne reports whether some relay bears the log out: it was in touch with the group at about the log's end, and was told of nothing later.
