@@ -291,6 +291,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
+- [A running reader never learns of new relays if all the old ones are gone](bug-reader-never-finds-new-relays.md) (open)
+- [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)

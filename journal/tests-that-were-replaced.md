@@ -174,3 +174,8 @@ The first three still fail with their bugs put back: the fence left out of the l
 
 `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes` required that any try from a node's address is answered, which was [the bug](bug-refused-caller-on-a-nodes-machine.md).
 It now requires that of a try from a feed's port, and that a client's is not. From any other address, neither may be answered.
+## Old relays that miss a change (not yet checked)
+
+`TestOldRelaysThatMissAChangeCannotRestoreAHost` requires a host to be ready 4 s after it can reach the new relays. But whether it calls them is the simulation's own draw, of one in ten, and no code of a host.
+In 2 seeds of 60 it called neither, and was right to refuse. It now calls them after 2 s, if it has not by then. Up to then each seed runs as before, and the assertions and limits are the same.
+[The real host was changed too](bug-host-stays-with-replaced-relays.md).

@@ -223,6 +223,8 @@ func TestOldRelaysThatMissAChangeCannotRestoreAHost(t *testing.T) {
 				w.publish(w.rows)
 				w.awaitServed(host)
 				w.restartAmong(host, relays[:2], 2*time.Second)
+				// Until then it hears of the new relays only by luck, and without them it is right to refuse.
+				w.after(4*time.Second, func() { w.membership.described = true })
 				w.run(bound, w.checkRestored)
 				w.expectReady(host)
 			})

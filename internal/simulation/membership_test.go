@@ -31,6 +31,8 @@ type membership struct {
 	reports map[string]relayReport
 	// restored is what checkRestored last saw, by incarnation and partition.
 	restored map[[2]uint64]bool
+	// described says that hosts have been told of every relay.
+	described bool
 }
 
 type relayReport struct {
@@ -188,7 +190,7 @@ func (w *world) hostDials(host, relay *node) bool {
 	if w.membership == nil || !host.running() {
 		return true
 	}
-	return slices.Contains(host.serving.Copy(0).Holders().All, relay.Name) || w.chance(0.1)
+	return slices.Contains(host.serving.Copy(0).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
 }
 
 // checkImports fails if a relay takes rows from another site though its own catalog does not let it.

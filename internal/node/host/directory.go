@@ -63,6 +63,8 @@ type directory struct {
 	relays, given, remembered []string
 	// saved says that the disk has the remembered ones.
 	saved bool
+	// unanswered says that the last refresh found no relay.
+	unanswered bool
 	// wrong has, by address, the last answer of each node that turned out to be no relay of the region.
 	wrong map[string]wrongAnswer
 	doubt chan struct{}
@@ -253,7 +255,10 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 		}
 		best = cmp.Or(best, told)
 	}
-	if best == nil {
+	if best == nil && !d.unanswered && ctx.Err() == nil {
+		d.log.Warn("no relay answers; if all of them have new addresses, restart this host with one in --relay", "tried", len(addresses))
+	}
+	if d.unanswered = best == nil; d.unanswered {
 		return
 	}
 	d.setSites(best.Sites)

@@ -2,11 +2,13 @@ package host
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -50,10 +52,15 @@ func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 			}
 		}
 		membership, _ := recorded.Membership(described.Site)
-		isFed, isReady := len(connected) > 0, node.Ready() == nil
+		refusal := node.Ready()
+		isFed, isReady := len(connected) > 0, refusal == nil
 		isMisled := h.directory.moves.observe(membership, connected, isReady)
 		// Relays that were all replaced or moved while the host was away cannot tell it so. Any other relay can.
-		if hasNews || !isFed || isMisled || !isReady && len(connected) < len(own) {
+		// Nor can those that were replaced while they were cut off, whose rows are then past the bound.
+		notReady, known := errors.AsType[*serving.NotReady](refusal)
+		bound := node.Replica.Bound()
+		isPastBound := known && bound > 0 && notReady.Age > bound
+		if hasNews || !isFed || isMisled || isPastBound || !isReady && len(connected) < len(own) {
 			h.directory.askSoon()
 		}
 		switch {
