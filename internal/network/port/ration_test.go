@@ -1,6 +1,7 @@
 package port
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
@@ -11,6 +12,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -78,6 +80,22 @@ func TestAProbeWithoutACertificateHasRoomForFewHeaders(t *testing.T) {
 			response := must(client.Do(request))
 			if response.Body.Close(); response.StatusCode != want {
 				t.Errorf("%s with %d bytes of headers: %s", scheme, length, response.Status)
+			}
+		}
+	}
+}
+
+func TestAProbeWithoutACertificateHasRoomForFewLines(t *testing.T) {
+	p, _ := serveHost(t)
+	for lines, want := range map[int]bool{probeLines / 2: true, 2 * probeLines: false} {
+		conn := must(net.Dial("tcp", p.Address()))
+		defer conn.Close()
+		answers := bufio.NewReader(conn)
+		for range 10 {
+			_, _ = io.WriteString(conn, "HEAD /livez HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("a:\n", lines)+"\r\n")
+			response, err := http.ReadResponse(answers, &http.Request{Method: http.MethodHead})
+			if answered := err == nil && response.StatusCode == http.StatusOK; answered != want {
+				t.Fatalf("with %d lines of headers, answered is %t: %v", lines, answered, err)
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	case string(first[:]) == grpcPreface:
 		return p.rpc, impatient{accepted, stallPatience}, nil
 	case p.guard.Credentials != nil:
-		return p.probes, accepted, nil
+		return p.probes, &terse{Conn: accepted}, nil
 	}
 	return p.web, accepted, nil
 }
@@ -117,7 +117,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 		conn.ration = nil
 		return p.web, secured, nil
 	case holder.Role == anyone:
-		return p.probes, served, nil
+		return p.probes, &terse{Conn: served}, nil
 	}
 	return p.web, served, nil
 }
