@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -45,7 +44,7 @@ func restore(folder, backup string) error {
 func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 	plan := smallest()
 	plan.Copies = 2
-	c := start(t, plan)
+	c := start(t, plan).withPatienceForSlowCores()
 	trainer := newTrainer(c.publisher("trainer"))
 	ranker := newRanker(c.reader("europe"), trainer)
 	relays, host := c.Relays["europe"], c.Hosts[0]
@@ -56,11 +55,7 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 		c.awaitReadyz(node)
 	}
 	c.publishBulk(trainer)
-	defer c.inBackground(func() error { // the other host must answer throughout
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		return ranker.step(ctx)
-	})()
+	defer c.inBackground(func() error { return ranker.step(c.ctx) })() // the other host must answer throughout
 
 	witness := newRanker(nil, trainer)
 	for _, fault := range []struct {
@@ -76,7 +71,6 @@ func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
 		{"flipped bits on both relays", []*local.Process{host, relays[0], relays[1]}, eachFile(flipABit), true},
 	} {
 		t.Log(fault.name)
-		c := c.withNewPatience()
 		for _, victim := range fault.victims {
 			c.awaitAnswers(witness, victim)
 		}
