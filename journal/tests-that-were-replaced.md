@@ -115,7 +115,8 @@ at 3 minutes behind. Each of the two that are expected to fail does so by itself
 
 - `TestAStolenRelayCannotHoldALinkedRegionWithATrickle`: its case of endless digests passes now, and is `TestARelayThatComparesWithoutEndIsPassedOver`. It has a new case, of a false frontier.
   Its helper measures from the older of the frontier and a row, where it used only the frontier.
-### Towers in an open update (not yet checked)
+
+## Towers in an open update
 
 Both tests required a guess that [publishes half an update](bug-half-an-update-still.md): their trainers make the same calls as one that edits or marks a tower between two optimizers.
 
@@ -123,46 +124,66 @@ Both tests required a guess that [publishes half an update](bug-half-an-update-s
 |---|---|
 | `test_leaving_publishes_a_finished_edit_though_an_optimizer_sat_the_last_update_out` | With no `flush`, a load or a marked edit had to be published, and another edit left out with no error. Now each must be published after a `flush`, and with none be left out with a `FreshetError`. |
 | `test_a_mark_counts_though_an_optimizer_sat_the_last_update_out` | The marked tower had to be published at once. Now it must not be, and must be once the next update begins. |
+
+**Checked** by a tester who wrote neither. Both fail on the code from before the fix. They are stricter about half an update, and about changes that are left out in silence.
+The cases of a mark asserted that bug. The case of a load did not: a whole `load_state_dict` leaves a whole tower, and only looked like clipping to the old guess.
+So that case is **weaker**. It follows the fix's recorded cost, and ends in an error, not in a wrong answer.
+
 ## Tests of the origin that assumed an order
 
-**Not yet checked** by anyone but their author. The first three failed once in CI, on cores that were short of time. None of those failures showed a fault of the system.
+The first three failed once in CI, on cores that were short of time. None of those failures showed a fault of the system.
 
 | test | what it assumed | what it does now |
 |---|---|---|
 | The three tests of a fenced trainer's last publish | That origin-1 still led 3 s after it was seen to. In CI origin-3 had taken over. The other two then commit the publish that was to be stranded, before any fence. Forcing that order, and ignoring their answer as if it were late, gives the same message at the same line. So "lacks 50 and has an older value of 50" described a later publish of the same trainer, and no loss. | `strandAPublish` freezes the other two for the cut, and starts over unless the publish is then on origin-1's disk. Before the override, the survivor must have the fence. |
 | `TestTheAbsentMemberOfAnOverrideNeverLeadsWithItsLostLog` | That origin-2 wins when origin-1 is paused. If origin-3 does, it keeps the group, and the test waited for ever. It also copied a folder right after a `SIGSTOP`, which takes time to act. | It backs up both, once each has stopped, and gives the laggard's part to the winner. |
-| `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | That `/proc/net/tcp` is short. Its gate read that for every connection, and the barred nodes dial many times a second. With 25,000 sockets on the machine the test's process grew to 4 GB, and the test had not ended after five times its usual time. It also assumed that no election is under way at the one moment when it asks for the status, which a stall of a second makes false. CI kept no output, so which of the two it met is not known. | The gate asks the kernel about one socket. Each node must give ten statuses in a row without `no_leader`, within 30 s, and those must also show that the cut holds. |
+| `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | That `/proc/net/tcp` is short. Its gate read that for every connection, and the barred nodes dial many times a second. With 25,000 sockets on the machine the test's process grew to 4 GB, and the test had not ended after five times its usual time. It also assumed that no election is under way at the one moment when it asks for the status, which a stall of a second makes false. CI kept no output, so which of the two it met is not known. | The gate asks the kernel about one socket. Each node must give ten statuses in a row without `no_leader`, and those must also show that the cut holds. It is asked again, for up to 30 s, only after a stall. |
 | `TestARollbackOutlivesAMemberThatComesBack`, `leaveBehind`, `TestAMemberThatComesBackBringsALargeLayer`, and the two tests in `override_loading_member_test.go` | That a third member has a publish after a second, that a node has started after three, that a signal acts at once, and that a poll sees a node while it loads. | They wait for those states. A node that has loaded unseen is started again. |
 
-The first three still fail with their bugs put back: the fence left out of the ledger's verdicts, the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+The first three still fail with their bugs put back: the fence left out of the ledger's verdicts (for the old leader's folder, also the import and what an election has made void), the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+
+**Checked** by a tester who wrote none of them.
+
+- **The status check had been loosened, and is strict again.** It asked again for 30 s whatever the reason, though no election had been shown to fail it. A status that disbelieves a follower one time in five passed two runs of three.
+  Now the first wrong status fails the test, unless some origin node has left `/livez` unanswered for 0.4 s in the last 10 s. That fault fails three runs of three, and the sound system passed 16 of 16 on crowded cores, and 10 of 10 with a node paused just then.
+- **The rest are as strict.** They force or await the state that each test describes, and no assertion changed. A state that never comes still fails the test.
+  With their bugs put back, `TestARollbackOutlivesAMemberThatComesBack` and `TestAMemberThatComesBackBringsALargeLayer` fail.
+  With no reply from a node that loads, `TestAnOverrideLosesNothingThatARunningNodeHoldsWhileItLoads` passed on crowded cores, and so did its old text. `TestAnOverrideKeepsTheRowsOfAMemberThatIsStillLoading` is what fails then.
 
 ## Three tests that a slow machine could fail
 
-**Not yet checked** by someone who did not write the changes.
+Checked by a tester who wrote none of the changes. Two of the three had been loosened.
 
 `TestAFullLinkFavoursWhatIsSaidToMatter` failed once in CI, whose output was lost. **We could not make it fail,** in 30 runs on crowded cores, some with pauses and up to 57 elections,
 so the cause is not known. The scheduler has not changed since 294155b. The runs showed four ways in which the test could fail a sound system:
 
 | what it assumed | what we saw | now |
 |---|---|---|
-| 1,500 versions are a fair sample. | Rows leave in waves, about 20 s apart. Of the less important rows 314 to 525 were counted, and about 600 fail it. Some stretches of 1,350 just before the count would have failed. | It counts 3,000. |
+| 1,500 versions are a fair sample. | Rows leave in waves, about 20 s apart. Of the less important rows 314 to 525 were counted, and about 600 fail it. Some stretches of 1,350 just before the count would have failed. | It counted 3,000. That is undone. |
 | Any other version is a new one. | A reader asks three hosts, and in one run 54 versions were older than the last. Such counts end the warm-up early. | Only a higher one counts. |
 | All origin nodes have the low budget when status shows it. | Nothing, but a node that lacked it would end the warm-up early too. | It asks each. |
-| It ends within `patience`, which is meant only for hangs. | With all nodes paused half of the time it took three minutes of the four. | That begins again when the count does. |
+| It ends within `patience`, which is meant only for hangs. | With all nodes paused half of the time it took three minutes of the four. | That began again with the count. That is undone. |
 
-The ratio that it requires, the rows, the seed, the budget and the warm-up are the same. It takes 35 s longer. With weights and importance ignored, both cases fail, at 1,551 to 1,508 and 1,544 to 1,466.
-With them, the counts were 2,711 to 307 and 2,133 to 888.
+**Verdict.** The second and third only make the count true, and stay. The first and last changed a workload and a limit that no run had shown to be wrong, and a system that favoured nothing for the first 1,500 versions could have passed.
+So the sample and the limit are as they were. On cores that were crowded several times over, it then took under two minutes. At most 528 of the less important rows were counted.
 
 `TestKeyUpdatesFromAStolenHostFolderDoNotHangTheOrigin` ran out of `patience` on a busy machine, with a healthy origin: each of its nine rounds took 30 to 50 s.
-That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. It then passed in 263 s. We did not put its bug back.
+That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. It then passed in 263 s.
+**Verdict.** The old test was wrong, and this one is as strict. `patience` ended none of its rounds, whose length is the attacker's own work. It only took the last publish's 30 s away, so the test said that the origin did not work without having asked it.
+On the code from before [bug 54](bug-54-key-updates.md) was fixed it fails, with all three throttles blocked.
 
-`TestDamagedDisksAreRefilledInsideTheRegion` has not failed, but took up to 196 s of the 240. Each of its five faults now has `patience` to itself. Nothing else changed.
-## A second salvage (not yet checked)
+`TestDamagedDisksAreRefilledInsideTheRegion` has not failed, but took up to 196 s of the 240. Each of its five faults was given `patience` to itself.
+**Verdict.** That let refills be five times as slow on any machine, and is undone. But the old limit does fail a sound system on crowded cores, where the test took 292 s, and failed twice at 240.
+It now has one `patience` for all five, as before, in which time that the machine gives to others does not count, up to half. The test measures that with a thread of its own. On idle cores the limit is the old one.
+
+## A second salvage
 
 `TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
 It now logs that version first, as a leader [does](bug-second-salvage.md). Its assertion is the same.
 
-## Marks without seals (not yet checked)
+**Checked** by a tester who did not write it, and as strict. It fails if the ledger ignores that version. It cannot see a leader that logs none, but `TestSalvagesOfOneHistoryAreImportedInAnyOrder` then fails.
+
+## Marks without seals
 
 `TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup` was expected to fail. It wrote two relays' claims by hand, and they were those of a thief and its sibling, which `TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay` forbids to halt a group.
 The [fix](bug-marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.
@@ -179,3 +200,18 @@ It now requires that of a try from a feed's port, and that a client's is not. Fr
 `TestOldRelaysThatMissAChangeCannotRestoreAHost` requires a host to be ready 4 s after it can reach the new relays. But whether it calls them is the simulation's own draw, of one in ten, and no code of a host.
 In 2 seeds of 60 it called neither, and was right to refuse. It now calls them after 2 s, if it has not by then. Up to then each seed runs as before, and the assertions and limits are the same.
 [The real host was changed too](bug-host-stays-with-replaced-relays.md).
+
+**Checked** by a tester who did not write it, and as strict. The old test asked for what the other forbids. The new one fails if a relay does not note a leader that makes no seals.
+
+## The audit's slow sweeps, and two verdicts
+
+Checked by a tester who wrote none of them, by reading and with the audit's own tests.
+
+| what | verdict |
+|---|---|
+| The checker `partial` also counts a host whose sweeps are slow, and excuses a longer refusal if no sweep was answered meanwhile. | Stricter. A steady host answers a sweep in any 1.5 s, so the excuse reaches only hosts that did not count before. |
+| After an override, a raised value is dated no earlier than the last safe write. | Stricter: it excuses fewer deletes. |
+| The checker `crash` excuses a node after a flipped bit. | As strict. Only the two new scenarios flip any. |
+| `control` and `planted` go on until a window is full, and two plants choose their moment and their row with more care. | As strict. The same breaches are planted, and the calm is no shorter. |
+| Two cases of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost` were in doubt, and are now decided. | As strict. Each still requires one verdict, and the right one: a row that was deleted since stays so, and one that was not touched takes the newer value. |
+| The mutant `host-doubles-its-bound` patches the new text. The stand-in hosts of `test_replaced_relays.py` name their site. | The same bug, and the same assertions. |
