@@ -215,3 +215,10 @@ Checked by a tester who wrote none of them, by reading and with the audit's own 
 | `control` and `planted` go on until a window is full, and two plants choose their moment and their row with more care. | As strict. The same breaches are planted, and the calm is no shorter. |
 | Two cases of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost` were in doubt, and are now decided. | As strict. Each still requires one verdict, and the right one: a row that was deleted since stays so, and one that was not touched takes the newer value. |
 | The mutant `host-doubles-its-bound` patches the new text. The stand-in hosts of `test_replaced_relays.py` name their site. | The same bug, and the same assertions. |
+
+## A follower without the longer log
+
+**Not yet checked** by someone who did not write the change.
+
+`TestAFollowerLearnsOfAPromotionFromThePromotedMember` failed on seeds 156 and 176 of 250. On just those two, the follower had not got the entry that was to make its log the longer one. The promoted member then won the election, rightly, and with no override.
+The test now lets that member win only if the follower's log is no longer. On the other 248 seeds it requires what it did.

@@ -131,7 +131,14 @@ func TestAFollowerLearnsOfAPromotionFromThePromotedMember(t *testing.T) {
 		w.sever(leader, follower, 5*time.Second)
 		step(func() bool { return learner.process.status(0).Voting })
 		leader.keepDown()
-		w.await(5*time.Second, w.leads(follower))
+		// On one seed in a hundred the follower has not got the further entry. Then either may win.
+		isLonger := follower.process.status(0).Last > learner.process.status(0).Last
+		w.await(5*time.Second, func() string {
+			if !isLonger && w.leads(learner)() == "" {
+				return ""
+			}
+			return w.leads(follower)()
+		})
 		w.calm, leader.losesEntries, follower.leastDiskTime = false, false, 0
 		leader.bringUp()
 	})
