@@ -187,21 +187,24 @@ It now logs that version first, as a leader [does](bug-second-salvage.md). Its a
 
 `TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup` was expected to fail. It wrote two relays' claims by hand, and they were those of a thief and its sibling, which `TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay` forbids to halt a group.
 The [fix](bug-marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.
-The first three still fail with their bugs put back: the fence left out of the ledger's verdicts (for the old leader's folder, also the import and what an election has made void), the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+
+**Checked** by a tester who did not write it, and as strict. The old test asked for what the other forbids. The new one fails if a relay does not note a leader that makes no seals.
 
 ## A client at a node's address
 
-**Not yet checked** by someone who did not write the change.
+Checked by a tester who did not write it, and as strict. It fails if a node's address is spared, and also if its feeds are blocked.
 
 `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes` required that any try from a node's address is answered, which was [the bug](bug-refused-caller-on-a-nodes-machine.md).
 It now requires that of a try from a feed's port, and that a client's is not. From any other address, neither may be answered.
-## Old relays that miss a change (not yet checked)
+
+## Old relays that miss a change
 
 `TestOldRelaysThatMissAChangeCannotRestoreAHost` requires a host to be ready 4 s after it can reach the new relays. But whether it calls them is the simulation's own draw, of one in ten, and no code of a host.
 In 2 seeds of 60 it called neither, and was right to refuse. It now calls them after 2 s, if it has not by then. Up to then each seed runs as before, and the assertions and limits are the same.
 [The real host was changed too](bug-host-stays-with-replaced-relays.md).
 
-**Checked** by a tester who did not write it, and as strict. The old test asked for what the other forbids. The new one fails if a relay does not note a leader that makes no seals.
+**Checked** by a tester who did not write it, and as strict: the old failure came from the test's own draw. Two of the three mutants that name this test are caught.
+**`host-ignores-joining-relays` survives** on the usual seeds, with this change and without it. It needs a test that catches it.
 
 ## The audit's slow sweeps, and two verdicts
 
@@ -218,7 +221,7 @@ Checked by a tester who wrote none of them, by reading and with the audit's own 
 
 ## A follower without the longer log
 
-**Not yet checked** by someone who did not write the change.
+Checked, by reading only, by a tester who did not write it. With logs of one length either member may rightly win, so the old test was wrong there. Elsewhere it is as strict.
 
 `TestAFollowerLearnsOfAPromotionFromThePromotedMember` failed on seeds 156 and 176 of 250. On just those two, the follower had not got the entry that was to make its log the longer one. The promoted member then won the election, rightly, and with no override.
 The test now lets that member win only if the follower's log is no longer. On the other 248 seeds it requires what it did.
