@@ -225,3 +225,16 @@ Checked, by reading only, by a tester who did not write it. With logs of one len
 
 `TestAFollowerLearnsOfAPromotionFromThePromotedMember` failed on seeds 156 and 176 of 250. On just those two, the follower had not got the entry that was to make its log the longer one. The promoted member then won the election, rightly, and with no override.
 The test now lets that member win only if the follower's log is no longer. On the other 248 seeds it requires what it did.
+## Scenarios that had been loosened
+
+When relays began to serve, four of the lab's scenarios came to prove less. Each is stricter now than it was then. These runs were at 32 MB, on 6 to 12 cores of a shared machine.
+
+| scenario | what it had lost | now | run |
+|---|---|---|---|
+| `many-hosts`, `fleet-restart` | Relays were spared the restart. | They are killed with the hosts, and start on their disks. | `many-hosts` passed, with 0.5% of extra bytes where 10% are allowed. `fleet-restart` has not been run. |
+| `disk-faults` | A plain host wrote nothing to its full disk. | It is stopped while that is full. | It passed. Its flips and cuts all hit the hosts' files. |
+| `tangle` | The relays of Europe and Asia were excused for the whole run. | Europe's are not. **Asia's still are.** | See below. |
+
+With no relay excused, `tangle` **failed** in two runs of two, one of them void for lack of cores. Asia's relays refused at the bound, some minutes after their faults, and nothing else failed.
+The scenario keeps each from up to five minutes of rows, when rows already wait for ten. That is why Asia's hosts were always excused, and a relay that serves is such a host.
+With `--dedicated-relays`, which is the scenario as it first was, it passed with only hosts excused.

@@ -85,7 +85,7 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 	case scenario.Clock:
 		return func() error { return node.Clock.Set(0) }, node.Clock.Set(a.By)
 	case scenario.FullDisk:
-		return node.Folder.Fill()
+		return a.fillDisk(node)
 	case scenario.Pause:
 		err := node.Pause()
 		return a.absent(node, node.Resume), err
@@ -93,6 +93,16 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 		return a.stop(node), nil
 	}
 	return a.absent(node, node.Start), a.damageDisk(node)
+}
+
+// fillDisk leaves a node no room. A plain host writes only when it is stopped, so unless the fault was drawn it is
+// stopped while there is still none, and started on whatever it left.
+func (a *attack) fillDisk(node *cluster.Node) (network.Undo, error) {
+	makeRoom, err := node.Folder.Fill()
+	if err != nil || node.Role != scenario.Host || a.Drawn {
+		return makeRoom, err
+	}
+	return func() error { return errors.Join(node.Stop(), makeRoom(), node.Start()) }, nil
 }
 
 // absent records that a node is out of action until it is brought back.

@@ -1,5 +1,5 @@
 about: >-
-  Each region has 504 hosts, and all of Europe's but its 48 relays are killed at once and start on empty disks.
+  Each region has 504 hosts, and all of Europe's are killed at once. Its 48 relays start on their disks, and the rest on empty ones.
   Its link must carry no more than the others. The links have room to spare here, so that more would show.
 size: 64MB
 speed: 2
@@ -11,6 +11,7 @@ copies: {europe: 21, asia: 21, america: 21, oceania: 21}
 concerned: europe-*
 faults:
   - {at: 3m, do: empty-disk, nodes: europe-host-*}
+  - {at: 3m, do: kill, nodes: europe-relay-*}
 expect:
   - {figure: extra_bytes_share, at_most: 0.1}
   - {figure: bystanders_not_ready, at_most: 0}
