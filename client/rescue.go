@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
@@ -18,6 +21,11 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 	table, err := o.table(ctx, request.Table)
 	if err != nil {
 		return nil, err
+	}
+	if request.Forgotten != nil {
+		whole := proto.CloneOf(request)
+		whole.Group = uint32(partition.ID(request.Forgotten.Partition).Group(o.shape.Groups))
+		return leader.Ask(ctx, o.leaders, int(whole.Group), freshetv1.TableServiceClient.Rescue, whole)
 	}
 	rows := batch.Batch{Table: table.id(), IDs: request.Ids, Values: request.Values, Deletes: request.Deletes}
 	if err := rows.Check(); err != nil {

@@ -1,6 +1,9 @@
 package e2e
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // Two salvages of one lost history are imported one after the other, and the folders of the first are gone by the second.
 func TestSalvagesOfOneHistoryAreImportedInAnyOrder(t *testing.T) {
@@ -31,4 +34,51 @@ func TestSalvagesOfOneHistoryAreImportedInAnyOrder(t *testing.T) {
 		c.mustCommand("redelete", snapshot, "--doubtful", "take")
 	}
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
+}
+
+// The lost history added rows and then dropped their table, which leaves no tombstones. The restored origin never had them.
+func TestAnOlderSalvageBringsBackNoRowOfATableThatANewerCopyHadDropped(t *testing.T) {
+	for _, newerCopy := range []string{"salvage", "disk"} {
+		t.Run(newerCopy, func(t *testing.T) {
+			c := start(t, smallest())
+			trainer, ids, relays := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Relays["europe"]
+			backups := c.backUpOrigin()
+			salvage := func() string {
+				c.awaitEqual(trainer)
+				c.stopAll(relays...)
+				snapshot := t.TempDir()
+				if output, err := c.salvage(snapshot, relays[0].Data, relays[1].Data); err != nil {
+					t.Fatalf("%v: %s", err, output)
+				}
+				c.startAll(relays...)
+				return snapshot
+			}
+			c.publishUsers(trainer, 1, ids, nil)
+			older := salvage()
+			c.retire("users", true)
+			c.mustCommand("drop", "users", "--accept-data-loss")
+			trainer.dropped("users")
+			c.retire("users", false)
+			c.publishUsers(trainer, 2, ids[:10], nil)
+			newer := salvage()
+			c.awaitLogsLevel()
+			disks := c.moveAway(c.Origins...)
+			c.restartOn(backups, c.Origins...)
+			c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+			c.overrideOnceRegionsAreSafe()
+
+			if newerCopy == "salvage" {
+				c.mustCommand("import", newer)
+				c.mustCommand("redelete", newer)
+				c.mustCommand("import", older)
+			} else {
+				c.restartOn(disks, c.Origins[0])
+				for group := range 3 {
+					c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+: it may lack rows or tables`, group))
+				}
+				c.mustCommand("import", older, "--doubtful", "keep") // the disk may not know that the drop was committed
+			}
+			c.must(c.originHas(c.origin(), trainer, "users", ids))
+		})
+	}
 }

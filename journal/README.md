@@ -246,6 +246,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
+- [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)

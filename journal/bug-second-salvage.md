@@ -8,7 +8,7 @@ The same went for an origin disk that returned after the regions' salvage.
 **Cause.** A rescue gives a row a new version. The origin remembered that it came from a rescue, but not the version that it had in the lost history.
 
 **Fix.** Before each rescue the leader logs those versions, and the terms of the history that they are from ([`ledger/rescued.go`](../internal/publishing/ledger/rescued.go)). If a later salvage or merge is of the same history, its row is
-`NEWER AT THE ORIGIN` if it is the older of the two, whatever `--doubtful` says. If it is the newer it is published, unless the row may have been written since. Deletes are judged alike.
+`NEWER AT THE ORIGIN` if it is the older of the two, whatever `--doubtful` says. If it is the newer it is published, unless the row may have been written since. Deletes are judged alike. Those that had left no tombstone [were missed at first](bug-forgotten-delete-between-salvages.md).
 
 **Tests.** `TestASecondSalvageIsJudgedAgainstTheFirst`, `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost`, and with real processes `TestSalvagesOfOneHistoryAreImportedInAnyOrder`.
 

@@ -58,6 +58,7 @@ with the origin's bound and shapes, and the region's real relays.
 `salvage` merges its folders by version. The import deletes nothing. The leader finds the fork of the two histories, and takes a row only if it changed after the fork
 and the origin has not written it since. Where it cannot tell, it keeps its own and says so.
 A row that an earlier rescue brought back is [compared by the version that it had](bug-second-salvage.md) in the lost history.
+A row that an earlier copy [had deleted and forgotten](bug-forgotten-delete-between-salvages.md) does not come back with an older one.
 Lost deletes are judged in the same way, and [made again](bug-lost-delete-is-not-made-again.md) only by a step of their own, `freshet redelete`.
 It cannot tell after [an import](bug-merge-undoes-a-rollback.md), or after [a fence with no override](bug-fenced-tail-after-a-loss-of-power.md).
 A folder that was set aside says which of its rows may never have been committed. Those stay in doubt [through a later override, and in a salvage](bug-fenced-tail-after-an-override.md).

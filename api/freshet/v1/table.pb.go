@@ -406,7 +406,9 @@ type RescueRequest struct {
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
 	// versions, that of each term's id and after, highest, unsure_from, and 0 or 1 for each of from_log, guessed, take_doubtful, dry_run and absent.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
-	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// A request that has this has no rows. An origin of an earlier release ignores it.
+	Forgotten     *RescueRequest_Forgotten `protobuf:"bytes,16,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +546,13 @@ func (x *RescueRequest) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *RescueRequest) GetForgotten() *RescueRequest_Forgotten {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // RescueResponse counts the rows by what became of them.
@@ -954,6 +963,78 @@ func (x *RescueRequest_Term) GetAfter() uint64 {
 	return 0
 }
 
+// Forgotten says that every row which the salvaged copies had, of the table in one partition, has been offered.
+type RescueRequest_Forgotten struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A row of this version or an earlier one, which the copies lacked, had been deleted. No older copy may bring it back.
+	UpTo uint64 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// No row was left in doubt. Otherwise an older copy's rows are in doubt too.
+	Settled bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The XXH3 of these little-endian words: the request's checksum, partition, up_to, and 0 or 1 for settled.
+	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescueRequest_Forgotten) Reset() {
+	*x = RescueRequest_Forgotten{}
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescueRequest_Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescueRequest_Forgotten) ProtoMessage() {}
+
+func (x *RescueRequest_Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescueRequest_Forgotten.ProtoReflect.Descriptor instead.
+func (*RescueRequest_Forgotten) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *RescueRequest_Forgotten) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *RescueRequest_Forgotten) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *RescueRequest_Forgotten) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *RescueRequest_Forgotten) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 var File_freshet_v1_table_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_table_proto_rawDesc = "" +
@@ -982,7 +1063,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xe1\x03\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\x9a\x05\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1000,10 +1081,16 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
+	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12A\n" +
+	"\tforgotten\x18\x10 \x01(\v2#.freshet.v1.RescueRequest.ForgottenR\tforgotten\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x06R\x05after\"\xb4\x01\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\x1at\n" +
+	"\tForgotten\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x13\n" +
+	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb4\x01\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1051,47 +1138,49 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_table_proto_rawDescData
 }
 
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_freshet_v1_table_proto_goTypes = []any{
-	(*ListTablesRequest)(nil),   // 0: freshet.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),  // 1: freshet.v1.ListTablesResponse
-	(*ListRequest)(nil),         // 2: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 3: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 4: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 5: freshet.v1.DropResponse
-	(*RescueRequest)(nil),       // 6: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 7: freshet.v1.RescueResponse
-	(*ExplainRequest)(nil),      // 8: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 9: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 10: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 11: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),  // 12: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 13: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*ListTablesRequest)(nil),       // 0: freshet.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),      // 1: freshet.v1.ListTablesResponse
+	(*ListRequest)(nil),             // 2: freshet.v1.ListRequest
+	(*ListResponse)(nil),            // 3: freshet.v1.ListResponse
+	(*DropRequest)(nil),             // 4: freshet.v1.DropRequest
+	(*DropResponse)(nil),            // 5: freshet.v1.DropResponse
+	(*RescueRequest)(nil),           // 6: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),          // 7: freshet.v1.RescueResponse
+	(*ExplainRequest)(nil),          // 8: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),         // 9: freshet.v1.ExplainResponse
+	(*Holding)(nil),                 // 10: freshet.v1.Holding
+	(*RegionHolding)(nil),           // 11: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),      // 12: freshet.v1.RescueRequest.Term
+	(*RescueRequest_Forgotten)(nil), // 13: freshet.v1.RescueRequest.Forgotten
+	(*Table)(nil),                   // 14: freshet.v1.Table
+	(*durationpb.Duration)(nil),     // 15: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	13, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	14, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	12, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
 	12, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	10, // 3: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	11, // 4: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	10, // 5: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	14, // 6: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	0,  // 7: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	2,  // 8: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	4,  // 9: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	6,  // 10: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	8,  // 11: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	1,  // 12: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	3,  // 13: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	5,  // 14: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	7,  // 15: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	9,  // 16: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 3: freshet.v1.RescueRequest.forgotten:type_name -> freshet.v1.RescueRequest.Forgotten
+	10, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	11, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	10, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	15, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	0,  // 8: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	2,  // 9: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	4,  // 10: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	6,  // 11: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	8,  // 12: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	1,  // 13: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	3,  // 14: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	5,  // 15: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	7,  // 16: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	9,  // 17: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1106,7 +1195,7 @@ func file_freshet_v1_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -151,6 +151,15 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 		doubtful += counts.GetDoubtful()
 		return err
 	})
+	for _, table := range o.watcher.Current().Tables {
+		upTo := rows.Forgotten(table.ID())
+		if err != nil || upTo <= fork || table.Retired || from.Guessed() {
+			continue
+		}
+		request := &freshetv1.RescueRequest{Table: table.Name, Group: uint32(number), Terms: terms, Highest: uint64(position.Highest)}
+		batch.SetForgotten(request, uint32(p), uint64(upTo), doubtful == 0 && (from.UnsureFrom == 0 || upTo < from.UnsureFrom))
+		_, err = leader.Ask(ctx, o.leaders, number, freshetv1.TableServiceClient.Rescue, request)
+	}
 	return doubtful, all, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -43,6 +44,9 @@ func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequ
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return b, err
 	}
+	if f := request.Forgotten; f != nil && (b.Len() > 0 || int(f.Partition) >= o.shape.Partitions || partition.ID(f.Partition).Group(o.shape.Groups) != int(request.Group)) {
+		return b, errors.New("forgotten: give one of the group's partitions, and no rows")
+	}
 	if len(request.Versions) != b.Len() {
 		return b, errors.New("versions: give one for each of ids and deletes")
 	}
@@ -62,6 +66,10 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		}
 		response, _, err := chooseLost(view, request, salvaged)
 		return response, err
+	}
+
+	if request.Forgotten != nil {
+		return &freshetv1.RescueResponse{}, o.recordForgotten(ctx, request, salvaged.Table)
 	}
 
 	o.rescuing[number].Lock()
@@ -93,6 +101,24 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		_, err = o.proposeAndWait(ctx, number, entry)
 	}
 	return response, err
+}
+
+// recordForgotten keeps older copies from bringing back the rows whose tombstones the salvaged ones had dropped.
+func (o *origin) recordForgotten(ctx context.Context, request *freshetv1.RescueRequest, table row.Table) error {
+	number, f := int(request.Group), request.Forgotten
+	entry, ok := o.ledgers[number].View().ForgottenEntry(ledger.Forgotten{
+		Table: table, Partition: partition.ID(f.Partition), UpTo: row.Version(f.UpTo), From: positionOf(request), Settled: f.Settled,
+	})
+	switch {
+	case !ok:
+		return group.ErrNotLeader
+	case !batch.RescueIntact(request):
+		return batch.ErrDamaged
+	case entry == nil:
+		return nil
+	}
+	_, err := o.proposeAndWait(ctx, number, entry)
+	return err
 }
 
 // sourcesEntry returns the entry that records the salvaged version of each lost row.

@@ -56,7 +56,22 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 
 // RescueIntact reports whether a rescue passes its checksum, or has none.
 func RescueIntact(r *freshetv1.RescueRequest) bool {
-	return r.Checksum == 0 || r.Checksum == RescueChecksum(r)
+	return r.Checksum == 0 || r.Checksum == RescueChecksum(r) && (r.Forgotten == nil || r.Forgotten.Checksum == forgottenChecksum(r))
+}
+
+// SetForgotten completes a rescue that has no rows, and gives it its checksums.
+func SetForgotten(r *freshetv1.RescueRequest, partition uint32, upTo uint64, settled bool) {
+	r.Forgotten = &freshetv1.RescueRequest_Forgotten{Partition: partition, UpTo: upTo, Settled: settled}
+	r.Checksum = RescueChecksum(r)
+	r.Forgotten.Checksum = forgottenChecksum(r)
+}
+
+func forgottenChecksum(r *freshetv1.RescueRequest) uint64 {
+	words := []uint64{r.Checksum, uint64(r.Forgotten.Partition), r.Forgotten.UpTo, 0}
+	if r.Forgotten.Settled {
+		words[3] = 1
+	}
+	return hashWords(words)
 }
 
 // Within reports whether each of b's rows is one of another batch's, in the same order. Ask it when you would ask Matches.

@@ -49,6 +49,7 @@ type summary struct {
 	Changes   *changes
 	LeftAlone *leftAloneRecord
 	Rescued   []rescueSources `json:",omitempty"`
+	Forgotten []Forgotten     `json:",omitempty"`
 	// Written and Deleted are nil unless those records are being kept.
 	Written, Deleted *touchedRecord `json:",omitempty"`
 }
@@ -59,6 +60,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
 	frozen.Rescued, frozen.Written, frozen.Deleted = l.rescued.save(), l.written.save(), l.deleted.save()
+	frozen.Forgotten = l.forgotten.save()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -115,6 +117,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
 	l.rescued.load(saved.Rescued)
+	l.forgotten.load(saved.Forgotten)
 	l.written.load(saved.Written)
 	l.deleted.load(saved.Deleted)
 	l.grids.Store(&saved.Grids)

@@ -74,6 +74,7 @@ type Ledger struct {
 	written, deleted touched
 	leftAlone        leftAlone
 	rescued          rescued
+	forgotten        forgottenDeletes
 	changes          changes
 	changesMu        sync.Mutex
 	// grids is used in group 0 only.
@@ -124,6 +125,7 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.setChanges(changes{})
 	l.leftAlone.load(leftAloneRecord{})
 	l.rescued.load(nil)
+	l.forgotten.load(nil)
 	l.written.load(nil)
 	l.deleted.load(nil)
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
@@ -184,6 +186,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return 0, l.applyKey(body)
 	case kindSources:
 		return 0, l.rescued.announce(body)
+	case kindForgotten:
+		return 0, l.forgotten.apply(body)
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {

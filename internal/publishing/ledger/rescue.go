@@ -171,7 +171,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	judgements, forks := make([]Judgement, len(salvaged)), map[int]row.Version{}
-	alone := l.leftAlone.of(table)
+	alone, gone := l.leftAlone.of(table), map[int]outlived{}
 	earlier := sync.OnceValue(func() map[row.Key]earlierRescue { return l.rescued.of(table, salvaged, from) })
 	for n, r := range salvaged {
 		i, ok := l.copyOf(partition.Of(r.Key, l.shape.Partitions))
@@ -183,8 +183,10 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		rows := held.Partition.Rows
 		if _, known := forks[i]; !known {
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
+			gone[i] = l.forgotten.outlived(table, l.partition(i), from)
 		}
 		judgements[n] = l.judge(rows, table, alone, earlier, r, forks[i])
+		judgements[n].Verdict = gone[i].weigh(r, judgements[n])
 		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
 			// An import leaves no trace in the rows that it found right, or rightly absent.
 			if c.Imported > forks[i] {

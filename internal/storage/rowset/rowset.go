@@ -138,3 +138,12 @@ func (s *Set) Close() {
 	}
 	*s = Set{byID: map[row.Table]*Table{}, closed: true}
 }
+
+// Forgotten returns a version such that a row written by then, which the set lacks, has been deleted from a table.
+func (s *Set) Forgotten(id row.Table) row.Version {
+	upTo := min(s.Horizon, s.Frontier) // above its frontier, a set may lack a row only because that has yet to arrive
+	if table := s.Existing(id); table != nil {
+		upTo = max(upTo, table.Dropped)
+	}
+	return upTo
+}

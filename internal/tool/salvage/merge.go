@@ -40,8 +40,7 @@ func merge(into, from *rowset.Set, id row.Table) {
 // deletesOf returns what a set knows to be deleted from one table.
 func deletesOf(rows *rowset.Set, id row.Table) snapshot.Deletes {
 	table := rows.Table(id)
-	// Above its frontier, a set may lack a row only because that has yet to arrive.
-	deletes := snapshot.Deletes{Forgotten: uint64(max(min(rows.Horizon, rows.Frontier), table.Dropped))}
+	deletes := snapshot.Deletes{Forgotten: uint64(rows.Forgotten(id))}
 	for slot := range table.Scan(row.Range{}.Keys()) {
 		if r := rows.Read(table, slot); r.Deleted() {
 			deletes.Tombstones = append(deletes.Tombstones, snapshot.Tombstone{ID: id.ID(r.Key), Version: uint64(r.Version)})

@@ -116,8 +116,27 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 			}
 			m.count(s.table, func(o *Outcome) { o.DoubtfulDeletes += int(counts.Doubtful) })
 		}
+		if err := m.reportForgotten(ctx, files.salvage, s, deletes, intact); err != nil {
+			return err
+		}
 		return m.offerAbsences(ctx, files.salvage, s, deletes, intact)
 	})
+}
+
+// reportForgotten tells the origin that a slice's rows have all been offered, so that an older salvage adds none that this one lacks.
+func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
+	request := m.newRescue(salvage, s)
+	if m.Redelete || request.DryRun || request.Guessed || request.Highest == 0 || deletes.Forgotten == 0 {
+		return nil
+	}
+	settled := request.UnsureFrom == 0 || deletes.Forgotten < request.UnsureFrom
+	m.count(s.table, func(o *Outcome) { settled = settled && o.Doubtful == 0 })
+	batch.SetForgotten(request, uint32(s.partition), deletes.Forgotten, settled)
+	if request.Forgotten.UpTo != deletes.Forgotten || !intact() {
+		return errFlipped
+	}
+	_, err := patiently(ctx, m.Origin.Rescue, request)
+	return err
 }
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.

@@ -1,0 +1,146 @@
+package ledger
+
+// A copy that has dropped a tombstone knows of the delete only by lacking the row. If the group never had that row either, a
+// rescue leaves no trace of it, and an older copy of the same history would bring it back. So once a copy's rows have all been
+// offered, the group remembers up to which version that copy had every change, and no tombstones to show for its deletes.
+
+import (
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// kindForgotten is followed by a Forgotten, as JSON. It takes no version, so a member of an earlier release can skip it.
+const kindForgotten = 43
+
+// maxForgotten is how many are kept of one table in one partition. Past it the oldest two are joined, which only puts rows in doubt.
+const maxForgotten = 8
+
+// Forgotten says that a salvaged copy has offered every row, of one table in one partition, that it had.
+type Forgotten struct {
+	Table     row.Table
+	Partition partition.ID
+	// UpTo is a version such that the copy had each row written by then, unless From had changed or deleted it since.
+	UpTo row.Version
+	// From is the copy's position. It is zero in a joined record, which stands for any history.
+	From history.Position
+	// Settled says that none of the rows was left in doubt, and that UpTo is known to have been published.
+	Settled bool
+}
+
+// ForgottenEntry returns the entry that records f, or nil if the group has every delete that the copy had forgotten.
+// It reports false in the same cases as Use.
+func (v View) ForgottenEntry(f Forgotten) (entry []byte, ok bool) {
+	var fork row.Version
+	ok = v.Use(f.Partition, func(held *exporter.Copy) {
+		held.RLock()
+		defer held.RUnlock()
+		rows := held.Partition.Rows
+		fork = history.LastShared(f.From, rows.History.At(rows.Frontier))
+	})
+	if !ok || f.UpTo <= fork || f.From.Highest == 0 {
+		return nil, ok
+	}
+	f.From = f.From.Since(fork)
+	text, _ := json.Marshal(f) // it has only numbers
+	return append([]byte{kindForgotten}, text...), true
+}
+
+type tablePartition struct {
+	table     row.Table
+	partition partition.ID
+}
+
+// forgottenDeletes decides nothing that is replicated, and is safe for concurrent use.
+type forgottenDeletes struct {
+	mu sync.Mutex
+	// of has the oldest first. Its slices are replaced, and never edited.
+	of map[tablePartition][]Forgotten
+	// order has the keys of of, so that a simulation replays.
+	order []tablePartition
+}
+
+// apply takes the body of a ForgottenEntry.
+func (d *forgottenDeletes) apply(body []byte) error {
+	var f Forgotten
+	if json.Unmarshal(body, &f) != nil {
+		return errMalformed
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.add(f)
+	return nil
+}
+
+func (d *forgottenDeletes) add(f Forgotten) {
+	at := tablePartition{f.Table, f.Partition}
+	if d.of == nil {
+		d.of = map[tablePartition][]Forgotten{}
+	}
+	if d.of[at] == nil {
+		d.order = append(d.order, at)
+	}
+	kept := append(slices.DeleteFunc(slices.Clone(d.of[at]), func(old Forgotten) bool {
+		return old.From.Highest != 0 && old.UpTo <= min(f.UpTo, history.LastShared(old.From, f.From)) && (f.Settled || !old.Settled)
+	}), f)
+	if len(kept) > maxForgotten {
+		kept[1] = Forgotten{Table: f.Table, Partition: f.Partition, UpTo: max(kept[0].UpTo, kept[1].UpTo)}
+		kept = kept[1:]
+	}
+	d.of[at] = kept
+}
+
+func (d *forgottenDeletes) save() (saved []Forgotten) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, at := range d.order {
+		saved = append(saved, d.of[at]...)
+	}
+	return saved
+}
+
+func (d *forgottenDeletes) load(saved []Forgotten) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.of, d.order = nil, nil
+	for _, f := range saved {
+		d.add(f)
+	}
+}
+
+// outlived says up to which versions a history's rows would have come back already, or may have, if they had not been deleted.
+type outlived struct{ surely, perhaps row.Version }
+
+func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from history.Position) (o outlived) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.of[tablePartition{table, p}] {
+		upTo := f.UpTo
+		if f.From.Highest != 0 {
+			upTo = min(upTo, history.LastShared(from, f.From))
+		}
+		o.perhaps = max(o.perhaps, upTo)
+		if f.Settled {
+			o.surely = max(o.surely, upTo)
+		}
+	}
+	return o
+}
+
+// weigh returns the verdict on a salvaged row. Only one that the group lacks, and might add, is judged anew.
+func (o outlived) weigh(salvaged row.Row, judged Judgement) Verdict {
+	switch {
+	case judged.Exists || judged.Verdict != Lost && judged.Verdict != Doubtful:
+		return judged.Verdict
+	case salvaged.Version <= o.surely:
+		return Superseded
+	case salvaged.Version <= o.perhaps:
+		return Doubtful
+	}
+	return judged.Verdict
+}

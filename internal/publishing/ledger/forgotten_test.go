@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// An older copy has rows 1 to 4, of which the group lacks the last two. A newer copy has been offered, and had none of them.
+func TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped(t *testing.T) {
+	offer := func(o overridden, from history.Position, upTo row.Version, settled bool) {
+		for p := range o.copies {
+			entry, ok := o.View().ForgottenEntry(Forgotten{table, partition.ID(p * shape.Groups), upTo, from, settled})
+			if !ok {
+				o.t.Fatal("no view")
+			}
+			if entry != nil {
+				o.mustApply(entry, nil)
+			}
+		}
+	}
+	branch := func(o overridden, id uint64, after row.Version) history.Position {
+		return o.lost.Begin(history.Term{ID: id, After: after}).At(o.lost.Highest + 9)
+	}
+	for name, c := range map[string]struct {
+		offer func(o overridden)
+		want  Verdict
+	}{
+		"it had dropped them":      {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest, true) }, Superseded},
+		"it left rows in doubt":    {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest, false) }, Doubtful},
+		"they had not reached it":  {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest-1, true) }, Lost},
+		"it is of another history": {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest-1), o.lost.Highest+5, true) }, Lost},
+		"it is offered again and again": {func(o overridden) {
+			for range 2 * maxForgotten {
+				offer(o, o.lost, o.lost.Highest, true)
+				offer(o, o.lost, o.lost.Highest, false)
+			}
+		}, Superseded},
+		"too many histories were offered since": {func(o overridden) {
+			offer(o, o.lost, o.lost.Highest, true)
+			for id := range uint64(2 * maxForgotten) {
+				offer(o, branch(o, 5+id, o.lost.Highest-5), o.lost.Highest-1, true)
+			}
+		}, Doubtful},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOverridden(t)
+			c.offer(o)
+			o.expectVerdicts(Lost, Lost, c.want, c.want)
+		})
+	}
+}
