@@ -316,6 +316,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
+- [A second override went back to the history that the first had given up](bug-second-override-reverses-the-first.md)
 - [A second salvage could not be judged against the first](bug-second-salvage.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)

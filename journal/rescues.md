@@ -29,7 +29,7 @@ The design is to notice every fork, stop, let the operator say which history sta
 
 1. The command asks every origin node what it would do, and tells each which others have answered. Nothing changes.
 2. A node says "wait" while any of those is loading, has not answered it, or has had too little time to elect a leader. It says "nothing to do" while any follows a leader.
-3. Of the rest, one is chosen: the member that differs from the fewest others, and then the one with the newest log. Only that node is told to act. It checks again first.
+3. Of the rest, one is chosen: the member that differs from the fewest others, and then the one with the newest log. But a history that [an earlier override gave up](bug-second-override-reverses-the-first.md) comes last. Only that node is told to act. It checks again first.
 4. In **one write** to its log it begins a new *era* of the roster, in which it is the only voter, and logs the override's entry. That entry stamps every row again and fences every writer.
    A member that is up, and whose committed log it holds, stays as a learner. All other ids leave the roster for good.
 

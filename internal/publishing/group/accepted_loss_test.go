@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +55,41 @@ func TestRestoresAndAcceptedLosses(t *testing.T) {
 		}
 		return w, func() { accept(); w.disasters() }
 	})
+}
+
+// Two disks from before the restore turn up at once, and the third member has no leader to show them.
+func TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp(t *testing.T) {
+	for stays := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			backups, survivor := map[*machine]*disk.Memory{}, w.machines[stays]
+			for _, m := range w.machines {
+				backups[m] = m.folder.Clone()
+			}
+			r.publish()
+			w.run(2 * time.Second)
+			w.calm = true
+			r.changeDisks(backups)
+			r.awaitWhole()
+			w.leader(0).process.node.RecordOverride(0)
+			w.calm = false
+			w.run(2 * time.Second)
+			w.calm = true
+			w.run(time.Second)
+			survivor.keepDown()
+			returning := map[*machine]*disk.Memory{}
+			for _, m := range w.machines {
+				if m != survivor {
+					returning[m] = r.shelves[m][0]
+				}
+			}
+			r.changeDisks(returning)
+			survivor.bringUp()
+			w.run(10 * time.Second)
+			if outcomes := w.overrideAsOperator(0); len(outcomes) != 1 || !strings.HasPrefix(outcomes[0], survivor.name) {
+				w.violate("%s has followed the first override, and the second did %q: %s", survivor.name, outcomes, w.excuses(0))
+			}
+			r.awaitWhole()
+			r.checkRows(w.leader(0), r.merge())
+		})
+	}
 }

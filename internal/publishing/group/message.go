@@ -64,7 +64,7 @@ type answer struct {
 	Log     *excerpt `json:",omitempty"`
 	Verdict *verdict `json:",omitempty"`
 	// Leading says that the member leads in Term. Working and Eligible are what its methods of
-	// those names report, and Differing counts the nodes that are up and of another history.
+	// those names report, and Differing is its handicap.
 	Leading, Working, Eligible bool `json:",omitempty"`
 	Differing                  int  `json:",omitempty"`
 	// Pending are the rosters in the log that have not been applied.

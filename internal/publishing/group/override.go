@@ -109,17 +109,27 @@ func (m *member) eligible() bool {
 }
 
 // betterSurvivor names a node that is up with a better claim than this member's, if there is one.
-// Two members that agree outrank one that differs from both. Then the newest log counts, which has all that either has committed.
+// The lowest handicap counts first. Then the newest log does, which has all that either of two that agree has committed.
 func (m *member) betterSurvivor(now time.Duration) string {
-	differing := len(m.differing(now))
+	handicap := m.handicap(now)
 	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
 		a := m.answers[node]
 		eligible := a.Eligible || a.Log == nil && m.known.has(a.ID)
-		if m.up(now, node) && eligible && cmp.Or(cmp.Compare(differing, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
+		if m.up(now, node) && eligible && cmp.Or(cmp.Compare(handicap, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
 			return node
 		}
 	}
 	return ""
+}
+
+// handicap counts the nodes that are up and of another history, so that two members which agree outrank one that differs from both.
+// But a history that a working group's override has gone on without comes last: a second override must not reverse the first.
+func (m *member) handicap(now time.Duration) int {
+	differing := len(m.differing(now))
+	if differing > 0 && m.known.voters() > 1 && m.latestRoster().Era < m.known.Era {
+		return differing + len(m.node.options.Nodes)
+	}
+	return differing
 }
 
 // companions names the members that can keep their data, because this member holds all that they have committed.
