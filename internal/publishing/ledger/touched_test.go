@@ -115,3 +115,15 @@ func TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten(t *testing.T) {
 	o.override()
 	o.expectVerdicts(Superseded, Lost)
 }
+
+// The drop is no longer the last delete, so the table's own version does not settle it.
+func TestADropThatOtherDeletesFollowLetsNoRowBack(t *testing.T) {
+	o := newOverridden(t)
+	o.mustApply(DropEntry(anHourLater, table))
+	o.change(2, 0)
+	o.override()
+	salvaged := row.Row{Key: table.Key(1), Version: o.lost.Highest, Value: []byte{9, 0, 0, 0}}
+	if got, ok := o.View().Judge(table, []row.Row{salvaged}, o.lost); !ok || got[0].Verdict == Lost {
+		t.Errorf("got %v, %v", got, ok)
+	}
+}
