@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
@@ -230,6 +231,59 @@ func TestOldRelaysThatMissAChangeCannotRestoreAHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The old relays are cut off once they know that others are joining, and so never hear that those took over.
+// They are restored and fresh, so only the joining relays stand between the host and their old rows.
+func TestARestartedHostWaitsForRelaysThatItKnowsToBeJoining(t *testing.T) {
+	eachRecorded(t, func(w *world, relays []*node, host *node) {
+		old, joining := relays[:2], relays[2:]
+		for _, n := range joining {
+			w.stop(n)
+		}
+		w.run(2 * reportLasts) // without their reports, the change stays at Joining
+		w.listRelays("east", 2, 3)
+		w.awaitStage("east", placement.Joining)
+		w.run(time.Second)
+		w.isolate(old, 10*bound)
+		for _, n := range old {
+			for _, other := range w.withRole(replica.Host) { // or a host would bring the news
+				w.cutBothWays(n, other, 10*bound)
+			}
+		}
+		for _, n := range joining {
+			w.start(n)
+		}
+		w.awaitStage("east", placement.Leaving)
+		w.publish(w.rows)
+		w.awaitServed(host)
+
+		for _, c := range w.connections {
+			if c.ends[0].node == host {
+				w.hangUp(c, 1, true) // the news is still waiting behind the cut
+			}
+		}
+		w.restartAmong(host, old, 2*time.Second)
+		for _, n := range old {
+			delete(w.cuts, [2]string{host.Name, n.Name})
+			delete(w.cuts, [2]string{n.Name, host.Name})
+		}
+		w.run(time.Second, w.checkRestored)
+		for _, p := range partition.All(partitions) {
+			held := host.serving.Copy(p)
+			if holders := held.Holders(); len(holders.All) != len(relays) || !slices.Contains(holders.Importers, old[0].Name) {
+				w.fatalf("the host was to believe that two relays are joining, and has %+v", holders)
+			}
+			if age := w.clock(host) - held.AsOf(); age > bound {
+				w.fatalf("the old relays were to leave partition %d fresh, and it is %v old", p, age)
+			}
+			if held.Restored() {
+				w.fatalf("partition %d is restored, though the host has not reached the joining relays", p)
+			}
+		}
+		w.run(bound, w.checkRestored)
+		w.expectReady(host)
+	})
 }
 
 // awaitServed runs until a host serves the newest state of some row that is not deleted.
