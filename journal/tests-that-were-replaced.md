@@ -176,6 +176,23 @@ On the code from before [bug 54](bug-54-key-updates.md) was fixed it fails, with
 **Verdict.** That let refills be five times as slow on any machine, and is undone. But the old limit does fail a sound system on crowded cores, where the test took 292 s, and failed twice at 240.
 It now has one `patience` for all five, as before, in which time that the machine gives to others does not count, up to half. The test measures that with a thread of its own. On idle cores the limit is the old one.
 
+## A second look at a8e178f
+
+Checked, by reading only, by a tester who did not write it. Each test was compared with its text at 01e0d8b. **One is as strict as it was. Two have a limit that is longer than it was.**
+
+| test | limit at 01e0d8b | limit now | verdict |
+|---|---|---|---|
+| `TestAFullLinkFavoursWhatIsSaidToMatter` | 240 s | 240 s | As strict. The workload, the seed, the sample and the ratio of 3 to 2 are the old ones. |
+| `TestDamagedDisksAreRefilledInsideTheRegion` | 240 s | **Up to about 480 s**, on busy cores | **Not as strict about time.** Its faults and its assertions about answers, discarded files and bytes are the same. |
+| `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | A node's first status had to be right. | After a stall, **30 s of tries for each of three nodes** | Stricter with no stall, and **weaker after one.** A trainer still has 75 s to start. |
+
+**The damaged disks.** The commit's subject says that two tests have their old limits back, but this one has that only while a core is free. `shareOfACore` cannot tell who took the core:
+another machine, another test, or this test's own nodes. So a refill that wastes CPU can earn itself more time, and one that is up to twice as slow can pass beside other clusters. A hang still fails.
+
+**The status.** With no stall it needs ten right statuses from each node, where it needed one, and they must show the cut. But the excuse is wider than its comment says.
+It takes 0.4 s of silence and not a second, and a pause of the test's own process counts, as does one that a node brings on itself. It also covers a call that fails, which used to fail the test at once.
+So on crowded cores a status that is wrong only now and then can pass. One that is always wrong, as in [bug 41](bug-41-origin-nodes-cut-apart.md), still fails.
+
 ## A second salvage
 
 `TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
@@ -204,7 +221,9 @@ In 2 seeds of 60 it called neither, and was right to refuse. It now calls them a
 [The real host was changed too](bug-host-stays-with-replaced-relays.md).
 
 **Checked** by a tester who did not write it, and as strict: the old failure came from the test's own draw. Two of the three mutants that name this test are caught.
-**`host-ignores-joining-relays` survives** on the usual seeds, with this change and without it. It needs a test that catches it.
+`host-ignores-joining-relays` survived, with this change and without it. The seeds were not the cause: **it no longer planted its bug.** It changed one loop of `hasAllThatWasImported`,
+and since 308d73d the next loop asks for the same relays again, by address. It now hides the joining relays from both.
+It names `TestARestartedHostWaitsForRelaysThatItKnowsToBeJoining`, which is new, and holds a change at that stage. That passed on 30 seeds of 30, and with the bug a row went backward on 18 of 18.
 
 ## The audit's slow sweeps, and two verdicts
 
