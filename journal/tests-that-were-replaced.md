@@ -257,3 +257,19 @@ When relays began to serve, four of the lab's scenarios came to prove less. Each
 With no relay excused, `tangle` **failed** in two runs of two, one of them void for lack of cores. Asia's relays refused at the bound, some minutes after their faults, and nothing else failed.
 The scenario keeps each from up to five minutes of rows, when rows already wait for ten. That is why Asia's hosts were always excused, and a relay that serves is such a host.
 With `--dedicated-relays`, which is the scenario as it first was, it passed with only hosts excused.
+
+## Five of those again, with their bugs put back
+
+Checked by another tester, who wrote none of them. None is weaker than it was.
+
+| what | how it was checked |
+|---|---|
+| A client at a node's address | It fails if the filter passes every port of a node's address, and if it passes none. Real nodes behaved as it says, over IPv4, over IPv6 and by name. |
+| Old relays that miss a change | Its two mutants are caught. It also fails if joining relays are hidden from both loops of `hasAllThatWasImported`, and the mutant that now does so is caught by its own test. It does not show that a real host finds the new relays in 4 s, and never did. |
+| A follower without the longer log | It passes on 250 seeds, and fails on seeds 1 to 3 without `learnCommit`. |
+| The checker `absent` | Stricter. Of the model's 31,160 forbidden records it passes 24, and 580 without `lastSafe`. |
+| The checker `partial` | Stricter. The earlier checker misses both breaches in `TestAReaderThatLeavesOutRowsIsCaughtThoughTheSweepsAreSlow`. |
+
+**Neither checker is free of false alarms,** though neither raised one in a run each of `thin`, `upgrade` and `flipped-versions`.
+`absent` fails 278 of the model's 2,614 allowed records, with `lastSafe` or without it, and its test lets that be. In each, a rounded row was sent the same bytes again after a write that had no answer.
+By reading, `partial` dates a sweep by when it was sent. So if a host refuses for over 1.5 s between two slow sweeps, and the second is sent just before that ends and answered after, a lookup in between is blamed.
