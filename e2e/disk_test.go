@@ -42,9 +42,14 @@ func restore(folder, backup string) error {
 }
 
 func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
+	// Beside other clusters it needs most of its patience. As the only subtest of a test that is not parallel, it has the machine to itself.
+	t.Run("alone", damageEachDisk)
+}
+
+func damageEachDisk(t *testing.T) {
 	plan := smallest()
 	plan.Copies = 2
-	c := start(t, plan).withPatienceForSlowCores()
+	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	ranker := newRanker(c.reader("europe"), trainer)
 	relays, host := c.Relays["europe"], c.Hosts[0]

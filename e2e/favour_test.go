@@ -76,8 +76,8 @@ func (c cluster) compete(rivals [2]rival) (arrived [2]int) {
 }
 
 // The favoured rival is published second, so that coming first cannot be why it wins.
+// It counts what a link carries in real time, so no other test runs beside its two cases.
 func TestAFullLinkFavoursWhatIsSaidToMatter(t *testing.T) {
-	t.Parallel()
 	for name, rivals := range map[string][2]rival{
 		"a table's weight":       {{table: "light"}, {table: "heavy"}},
 		"a trainer's importance": {{table: "light", importance: 1}, {table: "light", first: 1000, importance: 1000}},
