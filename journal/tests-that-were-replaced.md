@@ -273,3 +273,11 @@ Checked by another tester, who wrote none of them. None is weaker than it was.
 **Neither checker is free of false alarms,** though neither raised one in a run each of `thin`, `upgrade` and `flipped-versions`.
 `absent` fails 278 of the model's 2,614 allowed records, with `lastSafe` or without it, and its test lets that be. In each, a rounded row was sent the same bytes again after a write that had no answer.
 By reading, `partial` dates a sweep by when it was sent. So if a host refuses for over 1.5 s between two slow sweeps, and the second is sent just before that ends and answered after, a lookup in between is blamed.
+## Flips that never came to be applied
+
+`TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache` failed on 5 seeds of 250 on its own check that it had done its job: no flipped entry had come to be applied. No member had applied a wrong one.
+After its ten rounds it now goes on flipping until one does, for up to thirty more. Every check is the same.
+
+## Two tests that now run alone
+
+`TestDamagedDisksAreRefilledInsideTheRegion` has its old limit of 240 s back, with no allowance for slow cores. It and `TestAFullLinkFavoursWhatIsSaidToMatter` no longer run beside other tests. Nothing else in them has changed.

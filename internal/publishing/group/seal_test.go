@@ -29,7 +29,8 @@ func TestEveryFlippedBitBreaksASeal(t *testing.T) {
 func TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		w.forged, w.flips = true, 0.02
-		for range 10 {
+		// On one seed in fifty, no flip of the first ten rounds gets as far as being applied.
+		for round := 0; round < 10 || round < 40 && w.counts["damaged entries met"] == 0; round++ {
 			for range 20 {
 				w.anyMachine().process.node.FlipCachedEntry(w.random)
 				w.run(10 * time.Millisecond)
