@@ -254,6 +254,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
+- [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
 - [Idle watchers kept an origin node busy, and status could leave them out](bug-idle-watchers.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
@@ -292,8 +293,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
-- [A running reader never learns of new relays if all the old ones are gone](bug-reader-never-finds-new-relays.md) (open)
-- [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
@@ -315,8 +314,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
-- [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
 - [A second override went back to the history that the first had given up](bug-second-override-reverses-the-first.md)
+- [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
 - [A second salvage could not be judged against the first](bug-second-salvage.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"net"
 	"testing"
 
@@ -10,9 +11,24 @@ import (
 func TestAFeedIsDialledFromAPortThatABlockedAddressMayUse(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	conn := must(dial(t.Context(), listener.Addr().String()))
+	conn := must(new(dialer).dial(t.Context(), listener.Addr().String()))
 	defer conn.Close()
 	if from := conn.LocalAddr().(*net.TCPAddr).Port; from < port.FirstFeedPort {
 		t.Errorf("it came from port %d", from)
+	}
+}
+
+func TestACallThatGetsNoAnswerHasTheNextTryTheOtherKindOfPort(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	var d dialer
+	for _, want := range []bool{true, false, true} {
+		_, _ = d.dial(ended, listener.Addr().String())
+		must(d.dial(t.Context(), listener.Addr().String())).Close()
+		if _, ordinary := d.ordinary.Load(listener.Addr().String()); ordinary != want {
+			t.Fatalf("the next call is from an ordinary port: %t", ordinary)
+		}
 	}
 }

@@ -18,13 +18,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
@@ -34,7 +31,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
-	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -98,7 +94,7 @@ type Exchange struct {
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
-		Dial:      dial,
+		Dial:      new(dialer).dial,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
 		log:       log,
 		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
@@ -112,18 +108,6 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		allowances:        map[receivers][]allowance{},
 		atRecordedAddress: node.AtRecordedAddress,
 	}
-}
-
-// dial comes from a port that marks a feed, if it finds one that is free.
-func dial(ctx context.Context, address string) (net.Conn, error) {
-	for range 8 {
-		from := &net.TCPAddr{Port: port.FirstFeedPort + rand.IntN(1<<16-port.FirstFeedPort)}
-		conn, err := (&net.Dialer{KeepAlive: -1, LocalAddr: from}).DialContext(ctx, "tcp", address)
-		if failed, ok := errors.AsType[*os.SyscallError](err); !ok || failed.Syscall != "bind" && failed.Err != syscall.EADDRNOTAVAIL {
-			return conn, err
-		}
-	}
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 }
 
 // SetPeers says whom to keep dialled. Connections to those left out are closed.
