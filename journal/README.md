@@ -327,10 +327,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
+- [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [TorchRec's tracker kept every lookup once its mirror was closed](bug-tracker-grows-after-close.md)
+- [Two finished edits between two optimizers let half an update out](bug-two-edits-between-two-optimizers.md) (open)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)

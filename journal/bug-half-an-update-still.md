@@ -26,6 +26,6 @@ Such an optimizer is still known only from its first step, so the update of that
 `test_a_close_after_an_error_between_two_optimizers_publishes_no_half_update`. For plain use, `test_an_ordinary_loop_ends_by_sys_exit_with_all_published` and
 `test_no_update_waits_for_an_optimizer_whose_place_another_has_taken`. Two tests of the guesses [were replaced](tests-that-were-replaced.md).
 
-**Cost.** After an update that an optimizer sat out, a `mark` waits for the next update or a `flush`, and `sys.exit` needs a `flush` before it, even after `load_state_dict`.
+**Cost.** After an update that an optimizer sat out, a `mark` waits for the next update, [a second edit](bug-tower-frozen-by-an-open-update.md) or a `flush`, and `sys.exit` needs a `flush` before it, even after `load_state_dict`.
 Listed optimizers with the same parameters that take turns, as in two phases of training, sit out each other's updates: the tower is then published one update behind.
 They are now also refused, as others were, if they step inside the backward pass, or with none and out of their order.

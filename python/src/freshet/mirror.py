@@ -176,15 +176,18 @@ class Mirror:
     def mark(self, table: str) -> None:
         """Says that an edit by hand is finished, so that it need not wait for the next sweep, step or flush.
 
-        It does not say that an update is: a dense table that awaits an optimizer's step goes on waiting.
+        It does not say that an update is: a dense table that awaits an optimizer's step goes on waiting, until a
+        second edit of it is finished. That one counts as the next update.
         """
         self._owner.check("mirror")
         known = find_table({changes.table.name: changes.table for changes in self._tables}, table)
         with self._changed:
             for changes in self._tables:
                 if changes.table == known:
-                    if known.dense and not (self._stepping or self._is_mid_update() or in_signal_handler()):
-                        self._set_whole(changes, _snapshot(changes))
+                    if known.dense and not (self._stepping or in_signal_handler()):
+                        self._note_mark(changes)
+                        if not self._is_mid_update(changes):
+                            self._set_whole(changes, _snapshot(changes))
                     if not in_signal_handler():
                         changes.source.pin()
                     changes.suspect_all()
@@ -242,9 +245,16 @@ class Mirror:
             _log.warning("an update may have been cut short, so dense tables keep the last whole weights that they had")
         return behind
 
-    def _is_mid_update(self) -> bool:
-        """Whether dense layers have had some of an update's steps, and not all."""
+    def _is_mid_update(self, changes: Changes | None = None) -> bool:
+        """Whether that dense table, or any for None, has had some of an update's steps, and not all."""
         return False
+
+    def _between_updates(self) -> list[Changes]:
+        """A dense table whose update is open holds back no other: it may never be trained again."""
+        return [changes for changes in self._layouts if not self._is_mid_update(changes)]
+
+    def _note_mark(self, changes: Changes) -> None:
+        """The trainer has finished an edit of a dense table, outside any step."""
 
     def _pin(self) -> None:
         self._pinned_at = time.monotonic()
@@ -321,7 +331,8 @@ class Mirror:
         self._owner.check("mirror")
         with self._changed:
             if begins_update and not self._stepping:
-                self._take_as_whole()
+                for changes in self._between_updates():
+                    self._set_whole(changes, _snapshot(changes))
             if self._copying:
                 self._wait(lambda: self._stepping or not self._copying)
             self._check()
@@ -339,7 +350,7 @@ class Mirror:
                     changes.accept_edits()
             self._pin()
             if ends_update:  # The thread looks at these only between steps.
-                self._ended = {changes: _snapshot(changes) for changes in self._layouts}
+                self._ended |= {changes: _snapshot(changes) for changes in self._between_updates()}
         finally:
             with self._changed:
                 self._stepping = False

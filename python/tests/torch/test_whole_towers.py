@@ -712,3 +712,74 @@ def test_an_ordinary_loop_ends_by_sys_exit_with_all_published(publisher, count):
         train()
     assert left.value.code == 0
     assert seen[-1] == {x for t in tower.state_dict().values() if t.is_floating_point() for x in t.flatten().tolist()}
+
+
+def add_by_hand(mirror, how, table, tower, amount):
+    with mirror.step() if how != "mark" else contextlib.nullcontext():
+        for weight in tower.parameters():
+            weight.data += amount
+    if how != "block":
+        mirror.mark(table)
+
+
+@pytest.mark.parametrize("how", ["block", "mark", "both"])
+@pytest.mark.parametrize("parameters", ["split", "the same"])
+def test_updates_by_hand_are_published_after_one_that_an_optimizer_sat_out(publisher, eventually, parameters, how):
+    tower = Tower()
+    optimizers = split(tower) if parameters == "split" else [optim.SGD(tower.parameters(), lr=1) for _ in range(2)]
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+    with mirror:
+        backward(tower)
+        optimizers[0].step()
+        add_by_hand(mirror, how, "tower", tower, 10)
+        for _ in range(2):
+            add_by_hand(mirror, how, "tower", tower, 10)
+            eventually(lambda: seen[-1:] == [{tower.matrix[0, 0].item(), tower.vector[0].item()}])
+
+
+@pytest.mark.parametrize("how", ["block", "mark", "step"])
+def test_an_open_update_holds_back_no_other_tower(publisher, eventually, how):
+    left, trained = Tower(), Tower()
+    often, seldom = split(left)
+    optimizer = optim.SGD(trained.parameters(), lr=10)
+    mirror, seen = attach(publisher, [often, seldom, optimizer], {"tower": left, "at_exit": trained}, **QUICKLY)
+    with mirror:
+        backward(left)
+        often.step()
+        for update in (10, 20, 30):
+            backward(trained)
+            optimizer.step() if how == "step" else add_by_hand(mirror, how, "at_exit", trained, 10)
+            eventually(lambda update=update: {update} in seen)
+        assert {0, 1} not in seen
+
+
+@pytest.mark.parametrize("how", ["block", "mark", "both"])
+def test_an_edit_after_each_optimizer_ends_no_update(publisher, eventually, how):
+    """Nor do blocks that leave the tower alone, as for an embedding, or that hold a step."""
+    tower = nn.ParameterList(torch.zeros(2) for _ in range(3))
+    optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"normed": tower}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        (-sum(tower).sum()).backward()
+        for optimizer in optimizers:
+            with mirror.step() if optimizer is optimizers[1] else contextlib.nullcontext():
+                optimizer.step()
+            add_by_hand(mirror, "block", "normed", tower, 0)
+            add_by_hand(mirror, how, "normed", tower, 10)
+            add_by_hand(mirror, how, "normed", tower, 0)
+            let_a_round_pass(mirror)
+        eventually(lambda: seen[-1] == {31})
+    assert all(len(values) == 1 for values in seen)
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-two-edits-between-two-optimizers.md")
+def test_two_finished_edits_between_two_optimizers_publish_no_half_update(publisher):
+    tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
+    with mirror:
+        for _ in range(2):
+            add_by_hand(mirror, "mark", "tower", tower, 10)
+        let_a_round_pass(mirror)
+        mirror._listed[1].step()
+    if {20, 21} in seen:
+        raise HalfAnEditError

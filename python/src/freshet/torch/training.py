@@ -68,7 +68,7 @@ def attach(
         initial=initial,
         on_published=on_published,
     )
-    dense = {changes.table.name: modules[changes.table.name] for changes in layouts}
+    dense = {changes: modules[changes.table.name] for changes in layouts}
     mirror._follow(listed, list(modules.values()), embeddings, dense)
     return mirror
 
@@ -85,6 +85,9 @@ class OptimizerMirror(Mirror):
     def step(self) -> Iterator[None]:
         """Put an update inside one, if it is more than the steps of optimizers, so that it is published whole."""
         self._begin_step(begins_update=self._begins_update(None))
+        if not self._open_steps:
+            for update in self._updates.values():
+                update.begin_block()
         self._open_steps += 1
         try:
             yield
@@ -93,10 +96,15 @@ class OptimizerMirror(Mirror):
             for _, changes in self._embeddings:
                 changes.suspect_all()
         if not self._open_steps:  # As with an optimizer, a step that raises lasts until the next step or flush.
-            self._end_step(ends_update=not self._is_mid_update())
+            for update in self._updates.values():
+                update.end_block()
+            self._end_step(ends_update=True)
 
-    def _is_mid_update(self) -> bool:
-        return any(update.stepped for update in self._updates)
+    def _is_mid_update(self, changes: Changes | None = None) -> bool:
+        return any(update.stepped for each, update in self._updates.items() if changes in (None, each))
+
+    def _note_mark(self, changes: Changes) -> None:
+        self._updates[changes].end_edit()
 
     def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
         """A backward pass inside an optimizer's step, as from a closure, belongs to that step."""
@@ -113,7 +121,6 @@ class OptimizerMirror(Mirror):
 
         The one that leads always is. Another is if it has stepped in this update already. The first to step since
         attach leads, until a backward pass comes between its step and another's, as when GradScaler skipped that one.
-        None is while a dense module has had only some of its steps.
         """
         if self._stepping:
             return False
@@ -126,7 +133,7 @@ class OptimizerMirror(Mirror):
             del self._steppers[1:]
         if stepper not in self._steppers:
             self._steppers.append(stepper)
-        return begins and not self._is_mid_update()
+        return begins
 
     def _follows_a_backward_pass(self) -> bool:
         """Whether the first optimizer of this update has only new gradients. Those zeroed in place never look new."""
@@ -141,14 +148,14 @@ class OptimizerMirror(Mirror):
         optimizers: list[Optimizer],
         modules: list[nn.Module],
         embeddings: list[tuple[_Embedding, Changes]],
-        dense: Mapping[str, nn.Module],
+        dense: Mapping[Changes, nn.Module],
     ) -> None:
         self._listed, self._modules, self._embeddings = optimizers, modules, embeddings
         self._steppers: list[Optimizer | None] = []  # the one that leads, and those of this update
         self._stepper: Optimizer | None = None  # whose step began last, apart from those inside another
         self._call: FrameType | None = None  # of that step, unless it is compiled. One that raises calls no hook.
         self._had_gradient: set[Changes] = set()  # as that step began, or may get one from its closure
-        self._updates: list[SplitUpdate] = []  # one for each dense table
+        self._updates: dict[Changes, SplitUpdate] = {}  # one for each dense table
         self._hooks = contextlib.ExitStack()
         try:
             for optimizer in optimizers:
@@ -157,10 +164,10 @@ class OptimizerMirror(Mirror):
                     self._hooks.enter_context(optimizer.register_step_post_hook(self._after))
                 elif not isinstance(optimizer, Optimizer):
                     raise TypeError(f"got a {type(optimizer).__name__} among the optimizers: give only optimizers")
-            for table, module in dense.items():
+            for changes, module in dense.items():
                 mirrored = [embedding for embedding, _ in embeddings]
-                self._updates.append(SplitUpdate(table, module, mirrored, optimizers, self._note_gradient))
-                self._hooks.callback(self._updates[-1].close)
+                self._updates[changes] = SplitUpdate(changes, module, mirrored, optimizers, self._note_gradient)
+                self._hooks.callback(self._updates[changes].close)
             # A wrapper may take hooks and never call them, and the optimizer inside it is not listed.
             _hook_all_optimizers()
             _open_mirrors.append(self)
@@ -191,10 +198,10 @@ class OptimizerMirror(Mirror):
     @_untraced
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         if not self._stepping:
-            for update in self._updates:
+            for update in self._updates.values():
                 update.before(optimizer)
         elif self._is_only_in_a_block():
-            for update in self._updates:
+            for update in self._updates.values():
                 update.end_if_repeated(optimizer)
         self._begin_step(begins_update=self._begins_update(optimizer))
         if not self._is_inner_step():
@@ -211,7 +218,7 @@ class OptimizerMirror(Mirror):
             goes_on = optimizer is self._stepper and self._is_inner_step()  # It has called its base class's step.
             # A block that began an update holds all of it.
             if not goes_on and (not self._open_steps or self._is_mid_update()):
-                for update in self._updates:
+                for update in self._updates.values():
                     update.after(optimizer)
             if len(self._listed) > 1:
                 for used in _gradients(optimizer):
@@ -231,7 +238,7 @@ class OptimizerMirror(Mirror):
             if not self._is_inner_step():
                 self._stepper = self._call = None
                 if not self._open_steps:
-                    self._end_step(ends_update=not self._is_mid_update())
+                    self._end_step(ends_update=True)
 
     def _is_inner_step(self) -> bool:
         """Whether the hook is for a step inside another, which may go on to change weights, as Lookahead does."""

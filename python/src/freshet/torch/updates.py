@@ -2,12 +2,14 @@
 
 import weakref
 from collections.abc import Callable, Collection, Sequence
+from typing import cast
 
 import torch
 from torch import nn
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from freshet.changes import Changes, DenseSource, Snapshot
 from freshet.torch.layout import Layout
 
 
@@ -16,18 +18,20 @@ class SplitUpdate:
 
     An update is over once each optimizer that trains the module has stepped. As GradScaler may skip one, it is also
     over once the next has begun: a parameter that has had its step gets a new gradient, or an optimizer steps again.
-    No edit ends it. One between two steps looks just like one after a step that was skipped.
+    One edit by hand does not end it, since one between two steps looks just like one after a step that was skipped.
+    A second, with no step between them, is the next update. Or else a trainer that goes on by hand would never end it.
     """
 
     def __init__(
         self,
-        table: str,
+        changes: Changes,
         module: nn.Module,
         mirrored: Collection[nn.Module],
         listed: Sequence[Optimizer],
         on_gradient: Callable[["SplitUpdate", torch.Tensor], None],
     ) -> None:
-        self._table, self._module, self._mirrored, self._listed = table, module, mirrored, listed
+        self._table, self._source = changes.table.name, cast(DenseSource, changes.source)
+        self._module, self._mirrored, self._listed = module, mirrored, listed
         self._on_gradient = on_gradient
         self._optimizers = weakref.WeakSet(listed)  # and those that have been seen to step
         self._replaced: weakref.WeakSet[Optimizer] = weakref.WeakSet()  # those of them that no update waits for
@@ -35,6 +39,8 @@ class SplitUpdate:
         #: The parameters that have had a step in the update that is open.
         self.stepped: set[torch.Tensor] = set()
         self._steppers: list[Optimizer] = []  # who gave them that
+        self._edited = False  # by hand, since the last of those steps
+        self._unedited: Snapshot | None = None  # the module before the next edit, unless a step has come since
         self._saw_backward = False  # since the last update that was complete
         if sum(map(bool, self._parts().values())) > 1:
             self._watch()
@@ -45,6 +51,25 @@ class SplitUpdate:
 
     def end(self) -> None:
         self.stepped, self._steppers = set(), []
+        self._edited, self._unedited = False, None
+
+    def begin_block(self) -> None:
+        if self.stepped:
+            self._unedited = self._source.snapshot()
+
+    def end_block(self) -> None:
+        """One in which an optimizer has stepped is no edit by hand."""
+        if self._unedited:
+            self.end_edit()
+
+    def end_edit(self) -> None:
+        """A block or a mark that has left the module's parameters as they were is no edit of it."""
+        if not self.stepped or (self._unedited and self._unedited.has_the_parameters()):
+            return
+        if self._edited:
+            self.end()
+        else:
+            self._edited, self._unedited = True, self._source.snapshot()
 
     def end_if_repeated(self, optimizer: Optimizer) -> None:
         if optimizer in self._steppers:
@@ -71,6 +96,7 @@ class SplitUpdate:
         self._meet(optimizer)
         if len(self._optimizers) < 2 or not (parts := self._parts())[optimizer]:
             return
+        self._edited, self._unedited = False, None
         self._steppers.append(optimizer)
         self.stepped |= parts[optimizer]
         if self._would_be_over(parts, self._steppers, self.stepped):

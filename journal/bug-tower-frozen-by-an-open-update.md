@@ -1,0 +1,16 @@
+# One open update kept all later updates by hand from being published
+
+**Found by.** A tester of [the fix for half an update](bug-half-an-update-still.md). That fix brought it to marks, and to optimizers with the same parameters. For blocks and split parameters it is older.
+
+**How it showed.** One of a tower's two optimizers sat an update out. The trainer went on with no backward pass, as in averaging or evolution, and put each update
+inside `with mirror.step():` or marked it. Hosts stayed at update 3 of 29, and nothing raised until the end. Every other tower of the mirror stood still too, even one that an optimizer trained.
+
+**Cause.** Only a gradient or an optimizer's step could end an open update, and while any was open, no dense table was copied.
+
+**Fix.** A second edit by hand with no step since the first is the next update, as a repeated step is. An edit is a block or a mark that has changed that module's parameters,
+so a block for an embedding, or a mark after a block, does not count. And an open update holds back only its own table.
+
+**Tests.** `test_updates_by_hand_are_published_after_one_that_an_optimizer_sat_out`, `test_an_open_update_holds_back_no_other_tower`. For plain use, `test_an_edit_after_each_optimizer_ends_no_update`.
+
+**Cost.** The first such update still waits for the second, or for a `flush`. A block or mark in an open update copies and compares the tower.
+[Two such edits between two optimizers](bug-two-edits-between-two-optimizers.md) are now taken for two updates.
