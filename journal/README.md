@@ -323,6 +323,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A host saved only the partitions whose relays had come back](bug-silent-partitions-unsaved.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
+- [A small tower that shared a partition with large ones was refused most of the time on a full link](bug-small-tower-behind-large-ones.md)
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)

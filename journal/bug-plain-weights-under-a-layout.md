@@ -26,4 +26,4 @@ In the same setting, with six towers, none of 891 calls was then refused.
 - `load_dense` refuses weights from `publish`, and those that an earlier release mirrored, imported or exported, until the module is mirrored or imported again. Upgrade trainers and the `freshet` command before rankers.
   It may also refuse after a salvage, or if two writers published one tower at once, until the next publish.
 - It may still wait, or refuse for a while, on a full link. A refusal takes 5 s, and leaves the module as it was. Each call makes one more lookup, and hashes the weights.
-- Each publish of a tower takes one more read and one more publish. The row of seals crosses with it: an eighth of the tower's size, but at least 128 weights and at most 8,192.
+- Each publish of a tower takes one more read and one more publish. The row of seals crosses with it: an eighth of the size of [its partition's towers](bug-small-tower-behind-large-ones.md), but at least 128 weights and at most 8,192.

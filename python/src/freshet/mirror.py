@@ -34,7 +34,7 @@ from freshet.errors import FreshetError
 from freshet.interrupts import Condition, came_from_a_signal, in_signal_handler
 from freshet.owner import Owner
 from freshet.publisher import Publisher
-from freshet.table import find_table
+from freshet.table import Table, find_table
 
 #: About the most weights copied between two steps, which bounds both the memory used and the next step's wait.
 _LOAD = 4 << 20
@@ -75,8 +75,13 @@ class _LeftOutAtInterruptError(_LeftOutError, KeyboardInterrupt):
 class Description(Protocol):
     """Says how the weights of a dense table are laid out."""
 
-    def publish(self, publisher: Publisher, values: NDArray[np.uint8], withdrawn: threading.Event) -> None:
-        """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many."""
+    def publish(
+        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+    ) -> None:
+        """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many.
+
+        towers has the number of weights of each of the mirror's dense tables.
+        """
 
 
 class Mirror:
@@ -442,11 +447,14 @@ class Mirror:
             for changes, rows, weights in taken
         ]
         self._compared += time.monotonic() - start
+        towers = {changes.table: changes.source.dimension for changes in self._layouts}
         try:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
                 if len(batch.ids) and batch.values is not None and changes in self._layouts:
-                    self._layouts[changes].publish(self._publisher, batch.values[0], self._closed)
-            self._send([batch for batch in batches if len(batch.ids)])
+                    # Layers cross a link in the order of their publishes, so no other tower may come between these two.
+                    self._layouts[changes].publish(self._publisher, batch.values[0], towers, self._closed)
+                    self._send([batch])
+            self._send([batch for batch in batches if len(batch.ids) and not batch.table.dense])
         except TimeoutError as error:
             _log.warning("rows will be published again: %s", error)
             for (changes, _, _), batch in zip(taken, batches, strict=True):

@@ -28,6 +28,8 @@ def cluster():
         "copy",
         "laundered",
         "late",
+        "first",
+        "second",
     ]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
@@ -286,3 +288,27 @@ def test_load_dense_takes_weights_that_are_ahead_of_their_seal_or_behind_it(
     )
     freshet.torch.load_dense(reader, "late", ranker)
     assert ranker.weight.equal(towers[bool(late)].weight)
+
+
+def test_no_other_tower_is_published_between_a_seal_and_its_weights(publisher, monkeypatch):
+    sent, submit = [], publisher.submit_batch
+    monkeypatch.setattr(publisher, "submit_batch", lambda batch: sent.append(batch) or submit(batch))
+    freshet.torch.attach(publisher, [], {"first": matrix(4, 8), "second": matrix(4, 8)}, every=3600).close()
+    assert [(batch.table.name, int(batch.ids[0])) for batch in sent] == [
+        (table, id) for table in ("first", "second") for id in (id_of_seals(publisher, table), 0)
+    ]
+
+
+def test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind():
+    towers = {"small": matrix(4, 8), "large": matrix(64, 64)}
+    tables = [{"name": name, "format": "fp32", "dense": True} for name in towers]
+    with (
+        Cluster(tables, settings={"partitions": 1, "groups": 1}) as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        freshet.torch.attach(publisher, [], towers, every=3600) as attached,
+    ):
+        for _ in range(20):
+            towers["small"].weight.data += 1
+            attached.flush()
+        row = publisher._read(publisher.table("small"), id_of_seals(publisher, "small"), lambda: True)
+        assert len(seals_in(row)) >= 20

@@ -6,7 +6,7 @@ import functools
 import itertools
 import secrets
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import numpy as np
 import torch
@@ -29,7 +29,8 @@ from freshet.table import Table
 #: version of it a host has, it then says nothing of the sealed weights there, or what is true. `freshet import` keeps
 #: the same list, in internal/tool/snapshot/layout.go.
 LAYOUT_ID = 2**63 - 1
-#: How many seals are kept. A host's weights lag further the larger they are, so between these it is 1 for 64 weights.
+#: How many seals are kept. A host's weights lag further the larger they and the other towers of their partition are,
+#: so between these it is 1 for 64 weights of them all.
 _FEWEST_SEALS, _MOST_SEALS = 16, 1024
 #: The only writer of lists. Each change opens it before it reads the list, which fences any other change that began
 #: with an older list.
@@ -148,12 +149,12 @@ def seals_id(table: Table, partitions: int) -> int:
 
     It is the highest id below LAYOUT_ID in row 0's partition. In another, a full link could keep it far behind row 0.
     """
+    wanted = _partition(table, 0, partitions)
+    return next(id for id in range(LAYOUT_ID - 1, 0, -1) if _partition(table, id, partitions) == wanted)
 
-    def partition(id: int) -> int:
-        return int(table.partitions(np.array([id], np.uint64), partitions)[0])
 
-    wanted = partition(0)
-    return next(id for id in range(LAYOUT_ID - 1, 0, -1) if partition(id) == wanted)
+def _partition(table: Table, id: int, partitions: int) -> int:
+    return int(table.partitions(np.array([id], np.uint64), partitions)[0])
 
 
 def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
@@ -169,10 +170,14 @@ class LayoutRow:
         self._table, self._layout = table, layout
         self._first: Snapshot | None = first  # the module as it was attached, until its layout has been listed
 
-    def publish(self, publisher: Publisher, values: NDArray[np.uint8], withdrawn: threading.Event) -> None:
+    def publish(
+        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+    ) -> None:
         """Returns once the origin lists the layout, and has the seal of some weights."""
         self._list(publisher, withdrawn)
-        seal, kept = self._layout.seal(values), min(max(self._layout.size // 64, _FEWEST_SEALS), _MOST_SEALS)
+        ours = _partition(self._table, 0, publisher._partitions)
+        queued = sum(size for table, size in towers.items() if _partition(table, 0, publisher._partitions) == ours)
+        seal, kept = self._layout.seal(values), min(max(queued // 64, _FEWEST_SEALS), _MOST_SEALS)
         id = seals_id(self._table, publisher._partitions)
         seals = [other for other in seals_in(self._read(publisher, withdrawn, id)) if other != seal] + [seal]
         row = np.frombuffer(b"".join(seals[-kept:]), np.uint8).astype(np.float32)
