@@ -283,6 +283,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [A paused member took an old answer for new, and vouched for a backup](bug-old-answer-after-a-pause.md)
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
+- [An earlier release's ranker checks no layout once a tower has changed size](bug-old-ranker-after-a-resize.md) (open)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
@@ -331,6 +332,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
+- [A mirror or an import can succeed and leave a tower without a seal](bug-towers-left-without-a-seal.md) (open)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [TorchRec's tracker kept every lookup once its mirror was closed](bug-tracker-grows-after-close.md)
 - [Two finished edits between two optimizers let half an update out](bug-two-edits-between-two-optimizers.md) (open)
