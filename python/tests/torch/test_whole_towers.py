@@ -25,7 +25,7 @@ QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
 @pytest.fixture(scope="module")
 def cluster():
-    names = ("tower", "normed", "at_exit", "normed_at_the_end")
+    names = ("tower", "normed", "at_exit", "normed_at_the_end", "trained")
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, {"name": "users", "format": "fp32", "dimension": 8}]) as cluster:
         yield cluster
@@ -742,13 +742,13 @@ def test_an_open_update_holds_back_no_other_tower(publisher, eventually, how):
     left, trained = Tower(), Tower()
     often, seldom = split(left)
     optimizer = optim.SGD(trained.parameters(), lr=10)
-    mirror, seen = attach(publisher, [often, seldom, optimizer], {"tower": left, "at_exit": trained}, **QUICKLY)
+    mirror, seen = attach(publisher, [often, seldom, optimizer], {"tower": left, "trained": trained}, **QUICKLY)
     with mirror:
         backward(left)
         often.step()
         for update in (10, 20, 30):
             backward(trained)
-            optimizer.step() if how == "step" else add_by_hand(mirror, how, "at_exit", trained, 10)
+            optimizer.step() if how == "step" else add_by_hand(mirror, how, "trained", trained, 10)
             eventually(lambda update=update: {update} in seen)
         assert {0, 1} not in seen
 
