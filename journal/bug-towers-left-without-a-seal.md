@@ -8,8 +8,9 @@
 
 - A mirror with `initial=False` does not seal an earlier release's tower for as long as that does not change.
 - A salvage is imported into a cluster with another number of `partitions`. The seals keep their old id, which depends on that number.
-- An earlier release's export is imported, as for a rollback. The seals' cost includes that, but the import gives no warning, and rankers keep the tower that was to be rolled back.
+- An earlier release's export is imported, as for a rollback. Rankers keep the tower that was to be rolled back.
+  The import still ends with status 0, but now warns of each such table: `test_a_rollback_warns_of_a_tower_that_rankers_will_refuse`.
 
-**What is left to try.** Such a mirror could seal the origin's weights if they are its module's, and an import could move a salvage's seals to their new id, and warn of a tower without one. None of this has been built.
+**What is left to try.** Such a mirror could seal the origin's weights if they are its module's, and an import could move a salvage's seals to their new id. None of this has been built.
 
 **Until then.** Attach the module once with `initial=True`, or import its own file.

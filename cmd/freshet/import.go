@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -75,6 +76,10 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Deleted, o.Kept)
+		if o.Unsealed {
+			fmt.Fprintf(os.Stderr, "freshet: warning: the files do not say how the weights of table %s are laid out, so load_dense refuses them, "+
+				"and rankers keep the tower that they have: import the module's own file, or mirror it\n", o.Table)
+		}
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")

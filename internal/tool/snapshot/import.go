@@ -61,6 +61,8 @@ type Outcome struct {
 	DoubtfulDeletes int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
+	// Unsealed says that the table has held a module, and that load_dense will refuse the weights that the files gave it.
+	Unsealed bool
 }
 
 // importer is one run of an Import.

@@ -78,7 +78,10 @@ func encodeSeals(format client.Format, seals []seal) []byte {
 // seal adds that of the bytes which a block's layer 0 is about to have, if the files say what their layout is.
 func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
 	layouts, err := b.layouts()
-	if err != nil || len(layouts) == 0 || m.publisher == nil {
+	if err == nil && len(layouts) == 0 {
+		return m.noteIfUnsealed(ctx, b.table, value)
+	}
+	if err != nil || m.publisher == nil {
 		return err
 	}
 	id := sealsID(b.table, m.ids.partitions)
@@ -95,6 +98,19 @@ func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
 	_, err = patiently(ctx, m.publisher.Publish, client.Batch{
 		Table: b.table.Name, IDs: []uint64{id}, Values: encodeSeals(b.table.Format, seals), RoundedTo: &client.Grid{}, Bulk: true,
 	}.Summed())
+	return err
+}
+
+// noteIfUnsealed is for weights whose files do not say what their layout is. The origin may still have their seal.
+func (m *importer) noteIfUnsealed(ctx context.Context, table client.Table, value []byte) error {
+	list, err := readLayer(ctx, m.Origin, table, layoutsID)
+	if err != nil || list == nil {
+		return err
+	}
+	live, err := readLayer(ctx, m.Origin, table, sealsID(table, m.ids.partitions))
+	seals := decodeSeals(table.Format, live)
+	sealed := slices.ContainsFunc(decodeLayouts(table.Format, list), func(l moduleLayout) bool { return slices.Contains(seals, sealOf(l, value)) })
+	m.count(table, func(o *Outcome) { o.Unsealed = !sealed })
 	return err
 }
 

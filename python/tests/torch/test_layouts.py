@@ -30,6 +30,7 @@ def cluster():
         "late",
         "first",
         "second",
+        "warned",
     ]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
@@ -312,3 +313,14 @@ def test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind
             attached.flush()
         row = publisher._read(publisher.table("small"), id_of_seals(publisher, "small"), lambda: True)
         assert len(seals_in(row)) >= 20
+
+
+@pytest.mark.parametrize("sealed", [True, False])
+def test_a_rollback_warns_of_a_tower_that_rankers_will_refuse(cluster, publisher, run, tmp_path, sealed):
+    mirror(publisher, "warned", matrix(4, 8))
+    if not sealed:
+        publisher.publish("warned", [0], np.ones(32))
+    assert not run("export", "--table=warned", tmp_path / "saved")
+    mirror(publisher, "warned", matrix(4, 8))
+    command = ["freshet", "import", "--config", cluster.config, tmp_path / "saved"]
+    assert (b"load_dense refuses" in subprocess.run(command, capture_output=True, check=True).stderr) != sealed
