@@ -174,20 +174,20 @@ On the code from before [bug 54](bug-54-key-updates.md) was fixed it fails, with
 
 `TestDamagedDisksAreRefilledInsideTheRegion` has not failed, but took up to 196 s of the 240. Each of its five faults was given `patience` to itself.
 **Verdict.** That let refills be five times as slow on any machine, and is undone. But the old limit does fail a sound system on crowded cores, where the test took 292 s, and failed twice at 240.
-It now has one `patience` for all five, as before, in which time that the machine gives to others does not count, up to half. The test measures that with a thread of its own. On idle cores the limit is the old one.
+For a while it had one `patience` for all five, in which time that the machine gave to others did not count, up to half. [That is undone too](#two-tests-that-now-run-alone).
 
 ## A second look at a8e178f
 
-Checked, by reading only, by a tester who did not write it. Each test was compared with its text at 01e0d8b. **One is as strict as it was. Two have a limit that is longer than it was.**
+Checked, by reading only, by a tester who did not write it. Each test was compared with its text at 01e0d8b. **One was as strict as before, and two had a longer limit. One of those two still has.**
 
 | test | limit at 01e0d8b | limit now | verdict |
 |---|---|---|---|
 | `TestAFullLinkFavoursWhatIsSaidToMatter` | 240 s | 240 s | As strict. The workload, the seed, the sample and the ratio of 3 to 2 are the old ones. |
-| `TestDamagedDisksAreRefilledInsideTheRegion` | 240 s | **Up to about 480 s**, on busy cores | **Not as strict about time.** Its faults and its assertions about answers, discarded files and bytes are the same. |
+| `TestDamagedDisksAreRefilledInsideTheRegion` | 240 s | 240 s. At a8e178f it was up to about 480 s, on busy cores. | That was not as strict about time, and 2d543c4 undid it. Its faults and its assertions about answers, discarded files and bytes are the same. |
 | `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | A node's first status had to be right. | After a stall, **30 s of tries for each of three nodes** | Stricter with no stall, and **weaker after one.** A trainer still has 75 s to start. |
 
-**The damaged disks.** The commit's subject says that two tests have their old limits back, but this one has that only while a core is free. `shareOfACore` cannot tell who took the core:
-another machine, another test, or this test's own nodes. So a refill that wastes CPU can earn itself more time, and one that is up to twice as slow can pass beside other clusters. A hang still fails.
+**The damaged disks.** The commit's subject says that two tests have their old limits back, but this one had that only while a core was free. Its measure could not tell who took the core:
+another machine, another test, or this test's own nodes. So a refill that wastes CPU could earn itself more time, and one that was up to twice as slow could pass beside other clusters.
 
 **The status.** With no stall it needs ten right statuses from each node, where it needed one, and they must show the cut. But the excuse is wider than its comment says.
 It takes 0.4 s of silence and not a second, and a pause of the test's own process counts, as does one that a node brings on itself. It also covers a call that fails, which used to fail the test at once.
@@ -258,6 +258,12 @@ With no relay excused, `tangle` **failed** in two runs of two, one of them void 
 The scenario keeps each from up to five minutes of rows, when rows already wait for ten. That is why Asia's hosts were always excused, and a relay that serves is such a host.
 With `--dedicated-relays`, which is the scenario as it first was, it passed with only hosts excused.
 
+**Checked**, by reading only, by a tester who did not write it. 98c2958 adds faults and takes an excuse away, and changes no limit, so all four are stricter than just before it. It does not restore everything:
+
+- **`tangle` is still weaker than before d1f3674,** when no relay was excused. It would not notice Asia's relays refusing for no good reason. That they refuse only for the reason above was argued, and is not checked by the scenario.
+- In `many-hosts` and `fleet-restart` the relays keep their disks, so not every node that serves starts empty, as it once did.
+- It does nothing for `chaos`. A full disk that is drawn for a plain host still does not make it save.
+
 ## Five of those again, with their bugs put back
 
 Checked by another tester, who wrote none of them. None is weaker than it was.
@@ -273,11 +279,23 @@ Checked by another tester, who wrote none of them. None is weaker than it was.
 **Neither checker is free of false alarms,** though neither raised one in a run each of `thin`, `upgrade` and `flipped-versions`.
 `absent` fails 278 of the model's 2,614 allowed records, with `lastSafe` or without it, and its test lets that be. In each, a rounded row was sent the same bytes again after a write that had no answer.
 By reading, `partial` dates a sweep by when it was sent. So if a host refuses for over 1.5 s between two slow sweeps, and the second is sent just before that ends and answered after, a lookup in between is blamed.
+
 ## Flips that never came to be applied
 
 `TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache` failed on 5 seeds of 250 on its own check that it had done its job: no flipped entry had come to be applied. No member had applied a wrong one.
 After its ten rounds it now goes on flipping until one does, for up to thirty more. Every check is the same.
 
+**Checked**, by reading only, by a tester who did not write it, and as strict about the system. The first ten rounds draw as they did, so a seed that passed runs as before. The limit that is longer, 40 rounds for 10, is only on the test's own search for a flip.
+Each further round is held to the same checks, and the test still fails if it meets no damaged entry.
+
 ## Two tests that now run alone
 
 `TestDamagedDisksAreRefilledInsideTheRegion` has its old limit of 240 s back, with no allowance for slow cores. It and `TestAFullLinkFavoursWhatIsSaidToMatter` no longer run beside other tests. Nothing else in them has changed.
+
+**Checked**, by reading only, by a tester who did not write it. Limits, workloads, seeds and assertions are those of 01e0d8b, but for the two corrections to the count of favoured rows above.
+Their surroundings are easier: they no longer have to pass beside other clusters of `e2e`, which neither asserted. Tests of other packages can still run beside them, and their time now adds to that of `e2e`.
+
+## A mutant whose test did not end
+
+With `member-follows-another-history` planted, `TestRestoresAndOverrides` failed on eight seeds, but had not ended after six minutes. A test that does not end is no catch.
+The mutant plants what it did, and now names `TestALogIsJudgedByTheIDsOfItsTerms`, which draws nothing and fails in six of its nine cases.
