@@ -7,9 +7,11 @@ That chose the two. Up to 1,523 of 2,870 rows then lacked publishes that had bee
 
 **Cause.** Two members that agree outranked one that differs from both, whatever their eras.
 
-**Fix.** A member that differs from another comes last if its log lacks a later era that has had two voters (`handicap` in [`group/override.go`](../internal/publishing/group/override.go)). The two then set their rows aside, and merge them like any returning disk.
+**Fix.** A member comes last if its log lacks a later era that has had two voters (`handicap` in [`group/override.go`](../internal/publishing/group/override.go)). The two then set their rows aside, and merge them like any returning disk.
 Each node tells its own handicap, in the field that counted those that differ. So nodes of two releases still agree on one survivor, though it may be the old choice.
 
-**Test.** `TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp`.
+At first that held only for a member that differed from another. A tester then put one node on the backup itself, which differs from neither history, and it was chosen.
+
+**Tests.** `TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp` and `TestASecondOverrideDoesNotGoBackToTheBackup`.
 
 **Cost.** To go back to the folders from before an override, all three members must be put on them. If two are restored from a backup that is older than some override, and take publishes while the third is away, it is now their rows that are set aside.

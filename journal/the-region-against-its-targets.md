@@ -57,5 +57,5 @@ These passed once with serving relays, on various builds along the way. None has
 `shared-egress` gave 34.3 s, which is 1.42 times `direct`. It was 1.25 times, at 256 MB. That run had 48 partitions, and a link now has twice the connections.
 
 An independent review of the changed tests found two places where they are weaker than before. A plain host has no files while it runs, so the damage that `chaos` does to its disk
-usually hits nothing, and so does its full disk in `disk-faults`. Relays still get both. [That has been mended since](tests-that-were-replaced.md#scenarios-that-had-been-loosened). And no benchmark now times lookups beside a checkpoint.
+usually hits nothing, and so does its full disk in `disk-faults`. Relays still get both. [`disk-faults` has been mended since](tests-that-were-replaced.md#scenarios-that-had-been-loosened). And no benchmark now times lookups beside a checkpoint.
 Two planted bugs in the fast restore, `any-lease-is-renewed` and `new-leader-has-no-fence`, survive the simulation's seeds since its world changed. Only scripted tests catch them.

@@ -59,6 +59,13 @@ func TestRestoresAndAcceptedLosses(t *testing.T) {
 
 // Two disks from before the restore turn up at once, and the third member has no leader to show them.
 func TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp(t *testing.T) {
+	overrideAgain(t, false)
+}
+
+// One of the two is the backup itself, which differs from neither history.
+func TestASecondOverrideDoesNotGoBackToTheBackup(t *testing.T) { overrideAgain(t, true) }
+
+func overrideAgain(t *testing.T, backupReturns bool) {
 	for stays := range 3 {
 		playChecked(t, func(w *world, r *rescues) {
 			backups, survivor := map[*machine]*disk.Memory{}, w.machines[stays]
@@ -81,6 +88,9 @@ func TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp(t *testing.T
 				if m != survivor {
 					returning[m] = r.shelves[m][0]
 				}
+			}
+			if other := w.machines[(stays+1)%3]; backupReturns {
+				returning[other] = backups[other]
 			}
 			r.changeDisks(returning)
 			survivor.bringUp()

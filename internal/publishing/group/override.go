@@ -126,7 +126,7 @@ func (m *member) betterSurvivor(now time.Duration) string {
 // But a history that a working group's override has gone on without comes last: a second override must not reverse the first.
 func (m *member) handicap(now time.Duration) int {
 	differing := len(m.differing(now))
-	if differing > 0 && m.known.voters() > 1 && m.latestRoster().Era < m.known.Era {
+	if m.known.voters() > 1 && m.latestRoster().Era < m.known.Era {
 		return differing + len(m.node.options.Nodes)
 	}
 	return differing
