@@ -783,3 +783,39 @@ def test_two_finished_edits_between_two_optimizers_publish_no_half_update(publis
         mirror._listed[1].step()
     if {20, 21} in seen:
         raise HalfAnEditError
+
+
+def test_a_mark_that_follows_no_edit_ends_no_update(publisher):
+    tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
+    with mirror:
+        mirror.mark("tower")
+        add_by_hand(mirror, "block", "tower", tower, 10)
+        let_a_round_pass(mirror)
+        mirror._listed[1].step()
+    assert {10, 11} not in seen
+
+
+def test_a_block_between_an_edit_and_its_mark_hides_no_edit(publisher, eventually):
+    tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
+    with mirror:
+        for _ in range(2):
+            for weight in tower.parameters():
+                weight.data += 10
+            with mirror.step():
+                pass
+            mirror.mark("tower")
+        eventually(lambda: {20, 21} in seen)
+
+
+def test_an_open_update_holds_back_no_tower_that_is_trained_in_blocks(publisher, eventually):
+    left, trained = Tower(), Tower()
+    optimizers = [*split(left), *split(trained)]
+    mirror, seen = attach(publisher, optimizers, {"tower": left, "trained": trained}, **QUICKLY)
+    with mirror:
+        backward(left)
+        optimizers[0].step()
+        for _ in range(3):
+            with mirror.step():
+                backward(trained)
+                optimizers[2].step()
+        eventually(lambda: {0, 3} in seen)

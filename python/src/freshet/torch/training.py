@@ -217,8 +217,8 @@ class OptimizerMirror(Mirror):
         try:
             goes_on = optimizer is self._stepper and self._is_inner_step()  # It has called its base class's step.
             # A block that began an update holds all of it.
-            if not goes_on and (not self._open_steps or self._is_mid_update()):
-                for update in self._updates.values():
+            for update in self._updates.values():
+                if not goes_on and (not self._open_steps or update.stepped):
                     update.after(optimizer)
             if len(self._listed) > 1:
                 for used in _gradients(optimizer):

@@ -40,7 +40,8 @@ class SplitUpdate:
         self.stepped: set[torch.Tensor] = set()
         self._steppers: list[Optimizer] = []  # who gave them that
         self._edited = False  # by hand, since the last of those steps
-        self._unedited: Snapshot | None = None  # the module before the next edit, unless a step has come since
+        self._unedited: Snapshot | None = None  # the module after the last of those steps, or that edit
+        self._before_block: Snapshot | None = None  # the module as the block began, unless a step has come since
         self._saw_backward = False  # since the last update that was complete
         if sum(map(bool, self._parts().values())) > 1:
             self._watch()
@@ -51,20 +52,20 @@ class SplitUpdate:
 
     def end(self) -> None:
         self.stepped, self._steppers = set(), []
-        self._edited, self._unedited = False, None
+        self._edited, self._unedited, self._before_block = False, None, None
 
     def begin_block(self) -> None:
-        if self.stepped:
-            self._unedited = self._source.snapshot()
+        self._before_block = self._source.snapshot() if self.stepped else None
 
     def end_block(self) -> None:
         """One in which an optimizer has stepped is no edit by hand."""
-        if self._unedited:
+        before, self._before_block = self._before_block, None
+        if before and not before.has_the_parameters():
             self.end_edit()
 
     def end_edit(self) -> None:
         """A block or a mark that has left the module's parameters as they were is no edit of it."""
-        if not self.stepped or (self._unedited and self._unedited.has_the_parameters()):
+        if not self._unedited or self._unedited.has_the_parameters():
             return
         if self._edited:
             self.end()
@@ -96,12 +97,14 @@ class SplitUpdate:
         self._meet(optimizer)
         if len(self._optimizers) < 2 or not (parts := self._parts())[optimizer]:
             return
-        self._edited, self._unedited = False, None
+        self._edited, self._before_block = False, None
         self._steppers.append(optimizer)
         self.stepped |= parts[optimizer]
         if self._would_be_over(parts, self._steppers, self.stepped):
             self.end()
             self._saw_backward = False
+        else:
+            self._unedited = self._source.snapshot()
 
     def _would_be_over(
         self, parts: dict[Optimizer, set[torch.Tensor]], steppers: list[Optimizer], stepped: set[torch.Tensor]
