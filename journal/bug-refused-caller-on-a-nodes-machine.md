@@ -8,9 +8,9 @@
 
 **Fix.** Feeds are dialled from source ports of 61000 and up, which Linux gives to no socket unasked. A node's address is now blocked like any other, but [the filter](../internal/network/port/syn_linux.go) passes its SYNs from those ports.
 
-At first a firewall that passed only ordinary ports then kept every feed out, as a tester showed. So a call that gets no answer now has the next try the other kind of port.
+At first a firewall that passed only ordinary ports then kept every feed out, as a tester showed. So a call that gets no answer, or is refused, now has the next try the other kind of port.
 
-**Tests.** `TestACallThatGetsNoAnswerHasTheNextTryTheOtherKindOfPort`, `TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget`, `TestAFeedIsDialledFromAPortThatABlockedAddressMayUse` and `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes`.
+**Tests.** `TestACallThatIsRefusedHasTheNextTryTheOtherKindOfPort`, `TestACallThatGetsNoAnswerHasTheNextTryTheOtherKindOfPort`, `TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget`, `TestAFeedIsDialledFromAPortThatABlockedAddressMayUse` and `TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes`.
 
 **Cost.** While a client on its machine keeps trying, a node of an earlier release, or one behind a NAT that changes ports, may open no new feed: a tester saw none in 140 s. Open feeds go on.
 A feed may hold a port of 61000 or more on which another program wants to listen. Where `ip_local_port_range` has been widened to take in those ports, that share of a client's tries is still answered, by a reset.

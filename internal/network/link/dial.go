@@ -13,7 +13,7 @@ import (
 )
 
 // dialer calls from the ports that mark a feed, which get through while a client on this machine is blocked.
-// A firewall may pass only ordinary ports. So each call that gets no answer has the next try the other kind.
+// A firewall may pass only ordinary ports. So each call that fails has the next try the other kind.
 type dialer struct {
 	// ordinary has the addresses that are called from an ordinary port.
 	ordinary sync.Map
@@ -23,7 +23,7 @@ func (d *dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	_, ordinary := d.ordinary.Load(address)
 	conn, err := dialFrom(ctx, address, !ordinary)
 	switch {
-	case err == nil || errors.Is(err, syscall.ECONNREFUSED):
+	case err == nil:
 	case ordinary:
 		d.ordinary.Delete(address)
 	default:

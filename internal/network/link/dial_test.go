@@ -32,3 +32,15 @@ func TestACallThatGetsNoAnswerHasTheNextTryTheOtherKindOfPort(t *testing.T) {
 		}
 	}
 }
+
+// A firewall may reject a call, as a closed port does.
+func TestACallThatIsRefusedHasTheNextTryTheOtherKindOfPort(t *testing.T) {
+	const closed = "127.0.0.1:1"
+	var d dialer
+	if _, err := d.dial(t.Context(), closed); err == nil {
+		t.Fatalf("something listens at %s", closed)
+	}
+	if _, ordinary := d.ordinary.Load(closed); !ordinary {
+		t.Error("the next call is from a feed's port again")
+	}
+}
