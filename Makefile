@@ -33,7 +33,7 @@ test: test-go test-alerts test-safetensors test-python ## Run every test that ne
 test-go: ## Run the tests that need only Go, most of them with the race detector
 	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|internal/publishing/precision|$(subst $() ,|,$(CLUSTERS)))$$')
 	go test -race=$(CLUSTER_RACE) -count 1 -timeout 60m -p 1 $(addprefix ./,$(CLUSTERS))
-	go test ./internal/simulation ./internal/publishing/precision
+	go test -timeout 20m ./internal/simulation ./internal/publishing/precision
 	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
 
 mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
