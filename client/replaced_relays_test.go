@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // fixedDirectory gives one description, until it is gone.
@@ -88,5 +89,26 @@ func TestAHostsHintsAreFewAndMoveAReaderToNoOtherRegion(t *testing.T) {
 	relay.gone.Store(false)
 	if _, err := d.refresh(t.Context()); err != nil || len(d.relays) != 1 {
 		t.Errorf("its relay is back, and the reader asks %d: %v", len(d.relays), err)
+	}
+}
+
+func TestAReaderFindsNewRelaysWhileACutOffOldOneStillAnswers(t *testing.T) {
+	if knownbug.StillFails(t, "it has not found the relay that its host names") {
+		return
+	}
+	_, newRelay := serveDirectory(t, &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_RELAY})
+	_, host := serveDirectory(t, &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_HOST, Relays: []*freshetv1.Node{{Address: newRelay}}})
+	_, oldRelay := serveDirectory(t, &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_RELAY, Hosts: []*freshetv1.Host{{Address: host, ShardCount: 1}}})
+
+	d := &discovery{given: []string{oldRelay}, relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
+	defer d.close()
+	if err := d.addRelay(oldRelay); err != nil {
+		t.Fatal(err)
+	}
+	for range 10 {
+		_, _ = d.refresh(t.Context())
+	}
+	if d.relays[newRelay] == nil {
+		t.Error("no host that the reader knows is ready, and it has not found the relay that its host names")
 	}
 }

@@ -243,6 +243,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
+- [One flipped bit in a leader's terms can stop a region for good](bug-flipped-term-in-a-leader.md) (open)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
@@ -295,6 +296,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
+- [A reader stays with old relays that are cut off and still answer](bug-reader-stays-with-cut-off-relays.md) (open)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A refused caller on a node's machine put a link over its budget](bug-refused-caller-on-a-nodes-machine.md)

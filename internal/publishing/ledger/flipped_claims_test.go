@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // hidden follows fields that may be unexported, through pointers and the first element of any slice.
@@ -96,5 +98,21 @@ func TestAClaimThatFlipsOnItsWayEndsTheConnection(t *testing.T) {
 	frame[at] ^= 1
 	if err := ends[0].Receive(s.now, frame); err == nil {
 		t.Error("the leader took a damaged claim")
+	}
+}
+
+func TestABitThatFlipsInALeadersTermsMakesNoWitness(t *testing.T) {
+	if knownbug.StillFails(t, "nothing was lost, but the leader takes") {
+		return
+	}
+	for word, words := 0, 1; word < words; word++ {
+		s := newSealedRegion(t, math.Inf(1))
+		s.pass(2 * time.Second)
+		all := wordsOf(hidden(s.ledger.Refusals(), "past", "position", "History").FieldByName("Terms"))
+		words = len(all)
+		*all[word] ^= 1 << 63
+		s.join(s.origin.Node, s.relays[0].Node.Node) // as after a cut
+		s.pass(3 * time.Second)
+		s.expectNoWitness()
 	}
 }
