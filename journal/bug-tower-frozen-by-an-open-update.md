@@ -15,6 +15,8 @@ so a block for an embedding, or a mark after a block, does not count. And an ope
 **What went wrong at first.** A tester of the fix found that a mark which followed no edit counted as one, so that a single edit let half an update out. A block hid an edit from its later mark, and one tower's open update still held back another that was trained in blocks.
 A mark now compares the tower with a copy from the last step, and each table is judged alone:
 `test_a_mark_that_follows_no_edit_ends_no_update`, `test_a_block_between_an_edit_and_its_mark_hides_no_edit` and `test_an_open_update_holds_back_no_tower_that_is_trained_in_blocks`.
+That in turn let half of a second tower out, if a block held only its first step, as another tester found. Beside an open update, a block now holds a tower's whole update only if it holds its backward pass:
+`test_a_block_inside_an_update_of_two_towers_ends_neither`.
 
 **Cost.** A tower that several optimizers train is copied after each step of an update but the last, unless the update is in a block. That has not been timed.
 The first such update still waits for the second, or for a `flush`. A block or mark in an open update copies and compares the tower.

@@ -819,3 +819,21 @@ def test_an_open_update_holds_back_no_tower_that_is_trained_in_blocks(publisher,
                 backward(trained)
                 optimizers[2].step()
         eventually(lambda: {0, 3} in seen)
+
+
+def test_a_block_inside_an_update_of_two_towers_ends_neither(publisher, eventually):
+    first, second = Tower(), Tower()
+    optimizers = [*split(first), *split(second)]
+    mirror, seen = attach(publisher, optimizers, {"tower": first, "trained": second}, **QUICKLY)
+    with mirror:
+        mirror.flush()
+        backward(first)
+        backward(second)
+        optimizers[0].step()
+        with mirror.step():
+            optimizers[2].step()
+        let_a_round_pass(mirror)
+        optimizers[1].step()
+        optimizers[3].step()
+        eventually(lambda: seen.count({1}) == 2)
+    assert {0, 1} not in seen

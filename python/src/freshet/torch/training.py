@@ -216,9 +216,11 @@ class OptimizerMirror(Mirror):
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
         try:
             goes_on = optimizer is self._stepper and self._is_inner_step()  # It has called its base class's step.
-            # A block that began an update holds all of it.
+            # A block that began an update holds all of it. Beside an open one, only a backward pass shows that.
+            inside_another = self._is_mid_update()
             for update in self._updates.values():
-                if not goes_on and (not self._open_steps or update.stepped):
+                began_before = update.stepped or (inside_another and not update.backward_in_block)
+                if not goes_on and (not self._open_steps or began_before):
                     update.after(optimizer)
             if len(self._listed) > 1:
                 for used in _gradients(optimizer):

@@ -43,6 +43,8 @@ class SplitUpdate:
         self._unedited: Snapshot | None = None  # the module after the last of those steps, or that edit
         self._before_block: Snapshot | None = None  # the module as the block began, unless a step has come since
         self._saw_backward = False  # since the last update that was complete
+        #: Whether the module has had a backward pass since the last block began.
+        self.backward_in_block = False
         if sum(map(bool, self._parts().values())) > 1:
             self._watch()
 
@@ -55,6 +57,7 @@ class SplitUpdate:
         self._edited, self._unedited, self._before_block = False, None, None
 
     def begin_block(self) -> None:
+        self.backward_in_block = False
         self._before_block = self._source.snapshot() if self.stepped else None
 
     def end_block(self) -> None:
@@ -144,7 +147,7 @@ class SplitUpdate:
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _note_gradient(self, weight: torch.Tensor) -> None:
-        self._saw_backward = True
+        self._saw_backward = self.backward_in_block = True
         self._on_gradient(self, weight)
 
     def _refusal(self, how: str) -> ValueError:
