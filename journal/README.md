@@ -284,7 +284,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Once a table had been dropped, relays took no rows from a host](bug-no-refill-after-a-drop.md)
 - [A paused member took an old answer for new, and vouched for a backup](bug-old-answer-after-a-pause.md)
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
-- [An earlier release's ranker checks no layout once a tower has changed size](bug-old-ranker-after-a-resize.md) (open)
+- [An earlier release's ranker checked no layout once a tower had changed size](bug-old-ranker-after-a-resize.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)

@@ -29,4 +29,4 @@ cross with each version of them, and on a full link a host would seldom hold two
 - A table's first weights of a size cannot be loaded until the list has arrived too. On a full link that can take up to the staleness target.
 - A table can never hold two layouts of one size, even with others between them, and an import is now held to that too. An imported module's integer buffers must equal the ranker's.
 - One read from the origin for each publish of a tower. An import no longer counts that row, and takes no ordinary layer under its id.
-- A list of one layout is the row that the earlier release wrote. Upgrade trainers and rankers before a table changes size: an earlier mirror replaces the list, and an earlier ranker reads only its first entry, and may refuse.
+- A list of one layout is the row that the earlier release wrote. A longer one misled that release's rankers, and [now has a row of its own](bug-old-ranker-after-a-resize.md).

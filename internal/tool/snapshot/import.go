@@ -28,7 +28,7 @@ type Import struct {
 	Origin *client.Origin
 	// Open is called once the files have passed, unless they are a salvage.
 	Open func(context.Context) (*client.Publisher, error)
-	// OpenAs opens another writer. It is needed with Open.
+	// OpenAs opens another writer. It is needed for tables that hold a module.
 	OpenAs func(ctx context.Context, writer string) (*client.Publisher, error)
 	// DryRun only counts rows.
 	DryRun bool
@@ -128,6 +128,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}); err != nil {
 			return err
 		}
+		if err := m.describeSalvaged(ctx, files); err != nil {
+			return err
+		}
 		return m.rescueDeletes(ctx, files)
 	}
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
@@ -172,6 +175,9 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 		value := differing.Values
 		if len(differing.IDs) == 0 {
 			value = live[0].Value
+		}
+		if err := m.describe(ctx, table, value); err != nil {
+			return err
 		}
 		if err := m.seal(ctx, rows.block, value); err != nil {
 			return err

@@ -15,19 +15,23 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
-// One row of a dense table lists the layouts of the modules that its layer 0 has held, and Python's
-// load_dense fills only a module that is listed. A host gets that row and the weights apart, in any order.
+// Two rows of a dense table list the layouts of the modules that its layer 0 has held.
 //
-// Invariant: the list only grows, and has one layout for each number of weights. So whichever
-// version of the list a host has, it says nothing of the sealed weights there, or what is true.
+// Invariant: the list only grows, and has one layout for each number of weights. Deleting the row layoutID empties it.
 //
-// Python's freshet/torch/layout.py keeps the same list, with the same digests.
+// Python's freshet/torch/layout.py keeps the same rows, with the same digests.
 const (
-	layoutsID = 1<<63 - 1
-	// layoutsWriter is the only writer of such rows. Each change opens it before it reads the list,
+	// layoutID has the layout of layer 0, alone. An earlier release's load_dense checks nothing
+	// unless this row is for as many weights, so it is brought up to date before each layer 0.
+	layoutID = 1<<63 - 1
+	// historyID has all the layouts, once there have been several. A layout is in it before it leaves layoutID.
+	historyID = 1<<63 - 1<<32
+	// layoutsWriter is the only writer that adds to a list. Each change opens it before it reads the list,
 	// which fences any other change that began with an older list.
 	layoutsWriter = "freshet-layouts"
 	// layoutBits is the weights that a layout takes in the row. They are 0 or 1, so that any format holds them.
@@ -68,15 +72,76 @@ func encodeLayouts(format client.Format, list []moduleLayout) []byte {
 // addLayouts appends those that a list lacks.
 func addLayouts(list, more []moduleLayout) ([]moduleLayout, error) {
 	for _, l := range more {
-		switch at := slices.IndexFunc(list, func(other moduleLayout) bool { return other.size() == l.size() }); {
+		switch at := indexOfSize(list, l.size()); {
 		case at < 0:
 			list = append(list, l)
 		case list[at] != l:
 			return nil, fmt.Errorf("it has held %d weights of a module with other names, shapes, ties or integer buffers, and a ranker could load one as the other: "+
-				"import this module into a new table. Or, if no ranker loads from the table, delete its rows 0 and %d", l.size(), uint64(layoutsID))
+				"import this module into a new table. Or, if no ranker loads from the table, delete its rows 0 and %d", l.size(), uint64(layoutID))
 		}
 	}
 	return list, nil
+}
+
+// layoutList is the two rows as the origin has them.
+type layoutList struct{ current, history []moduleLayout }
+
+// readLayouts reads them in the opposite order to that in which they are written.
+func readLayouts(ctx context.Context, origin *client.Origin, table client.Table) (layoutList, error) {
+	current, err := readLayer(ctx, origin, table, layoutID)
+	if err != nil {
+		return layoutList{}, err
+	}
+	history, err := readLayer(ctx, origin, table, historyID)
+	return layoutList{decodeLayouts(table.Format, current), decodeLayouts(table.Format, history)}, err
+}
+
+// all joins the rows. If they disagree, an earlier release has written the current one since.
+func (list layoutList) all() []moduleLayout {
+	if len(list.current) == 0 {
+		return nil
+	}
+	all := slices.Clone(list.history)
+	for _, l := range list.current {
+		if at := indexOfSize(all, l.size()); at >= 0 {
+			all[at] = l
+		} else {
+			all = append(all, l)
+		}
+	}
+	return all
+}
+
+// toHold returns the writes after which the list is all these layouts, and the current one can be replaced.
+func (list layoutList) toHold(table client.Table, all []moduleLayout) (writes []client.Batch) {
+	if len(all) == 0 {
+		return nil
+	}
+	if (len(all) > 1 || len(list.history) > 0) && !slices.Equal(list.history, all) {
+		writes = append(writes, exactLayer(table, historyID, encodeLayouts(table.Format, all)))
+	}
+	if len(list.current) == 0 {
+		writes = append(writes, exactLayer(table, layoutID, encodeLayouts(table.Format, all[:1])))
+	}
+	return writes
+}
+
+// toDescribe returns the write, if one is needed, that makes the listed layout for a layer 0 the current one. toHold comes first.
+func (list layoutList) toDescribe(table client.Table, value []byte) []client.Batch {
+	all := list.all()
+	at := indexOfSize(all, uint64(weight.Count(row.Format(table.Format), len(value))))
+	if at < 0 || slices.Equal(list.current, all[at:at+1]) {
+		return nil
+	}
+	return []client.Batch{exactLayer(table, layoutID, encodeLayouts(table.Format, all[at:at+1]))}
+}
+
+func indexOfSize(list []moduleLayout, size uint64) int {
+	return slices.IndexFunc(list, func(l moduleLayout) bool { return l.size() == size })
+}
+
+func exactLayer(table client.Table, id uint64, value []byte) client.Batch {
+	return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: value, RoundedTo: &client.Grid{}, Bulk: true}.Summed()
 }
 
 // tableLayouts is what the files have for one table.
@@ -103,26 +168,37 @@ func (m *importer) listLayouts(ctx context.Context, files *contents) error {
 			wanted[b.table] = ours
 		}
 	}
-	missing, err := m.longerLists(ctx, wanted)
-	if err != nil || len(missing) == 0 || m.publisher == nil {
+	return m.changeLists(ctx, func() ([]client.Batch, error) { return m.longerLists(ctx, wanted) })
+}
+
+// changeLists publishes, as layoutsWriter, the rows that missing finds the origin to lack.
+func (m *importer) changeLists(ctx context.Context, missing func() ([]client.Batch, error)) error {
+	if rows, err := missing(); err != nil || len(rows) == 0 || m.DryRun {
 		return err
 	}
 	for {
-		if err := m.publishLists(ctx, wanted); !errors.Is(err, client.ErrFenced) {
+		if err := m.tryToChangeLists(ctx, missing); !errors.Is(err, client.ErrFenced) {
 			return err
 		}
 	}
 }
 
-func (m *importer) publishLists(ctx context.Context, wanted map[client.Table]tableLayouts) error {
+func (m *importer) tryToChangeLists(ctx context.Context, missing func() ([]client.Batch, error)) error {
 	publisher, err := patiently(ctx, m.OpenAs, layoutsWriter)
 	if err != nil {
 		return err
 	}
 	defer publisher.Close()
-	lists, err := m.longerLists(ctx, wanted)
-	for i := 0; i < len(lists) && err == nil; i++ {
-		_, err = patiently(ctx, publisher.Publish, lists[i])
+	rows, err := missing()
+	if err != nil {
+		return err
+	}
+	return publishInOrder(ctx, publisher, rows)
+}
+
+func publishInOrder(ctx context.Context, publisher *client.Publisher, rows []client.Batch) (err error) {
+	for i := 0; i < len(rows) && err == nil; i++ {
+		_, err = patiently(ctx, publisher.Publish, rows[i])
 	}
 	return err
 }
@@ -130,7 +206,7 @@ func (m *importer) publishLists(ctx context.Context, wanted map[client.Table]tab
 // longerLists returns the origin's lists that lack some wanted layouts, with those added.
 func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tableLayouts) (lists []client.Batch, _ error) {
 	for table, ours := range wanted {
-		if len(ours.layouts) == 0 {
+		if len(ours.layouts) == 0 && ours.weights == nil {
 			continue
 		}
 		read := func(ctx context.Context, id uint64) ([]client.PublishedRow, error) {
@@ -140,11 +216,11 @@ func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tabl
 		if err != nil {
 			return nil, err
 		}
-		live, err := patiently(ctx, read, layoutsID)
+		live, err := readLayouts(ctx, m.Origin, table)
 		if err != nil {
 			return nil, err
 		}
-		before := decodeLayouts(table.Format, live[0].Value)
+		before := live.all()
 		after, err := addLayouts(before, ours.layouts)
 		if err == nil {
 			err = m.checkUndescribed(ctx, table, held, after[len(before):], ours.weights)
@@ -152,13 +228,42 @@ func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tabl
 		if err != nil {
 			return nil, fmt.Errorf("table %s: %w", table.Name, err)
 		}
-		if len(after) > len(before) {
-			lists = append(lists, client.Batch{
-				Table: table.Name, IDs: []uint64{layoutsID}, Values: encodeLayouts(table.Format, after), RoundedTo: &client.Grid{}, Bulk: true,
-			}.Summed())
-		}
+		lists = append(lists, live.toHold(table, after)...)
 	}
 	return lists, nil
+}
+
+// describe makes the layout of the bytes which a table's layer 0 is about to have the current one.
+// It is by the weights' own writer, so that an import which has been fenced cannot describe its successor's.
+func (m *importer) describe(ctx context.Context, table client.Table, value []byte) error {
+	if m.publisher == nil {
+		return nil
+	}
+	live, err := readLayouts(ctx, m.Origin, table)
+	if err != nil {
+		return err
+	}
+	return publishInOrder(ctx, m.publisher, live.toDescribe(table, value))
+}
+
+// describeSalvaged follows a rescue, which takes or leaves each row by itself. It makes those that describe a layer 0 fit it again.
+func (m *importer) describeSalvaged(ctx context.Context, files *contents) error {
+	for _, table := range files.tables {
+		if table.Dimension > 0 || table.Retired || m.DryRun {
+			continue
+		}
+		if err := m.changeLists(ctx, func() ([]client.Batch, error) {
+			value, err := readLayer(ctx, m.Origin, table, 0)
+			if err != nil || value == nil {
+				return nil, err
+			}
+			live, err := readLayouts(ctx, m.Origin, table)
+			return append(live.toHold(table, live.all()), live.toDescribe(table, value)...), err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkUndescribed refuses a new entry that would vouch for weights in layer 0 other than the files' own.
@@ -189,7 +294,7 @@ func (m *importer) checkUndescribed(ctx context.Context, table client.Table, hel
 
 // layouts returns that of a module or of sealed weights that were exported, or those of a list that was.
 func (b *block) layouts() ([]moduleLayout, error) {
-	if b.module == nil && b.layer != layoutsID {
+	if b.module == nil && b.layer != layoutID && b.layer != historyID {
 		return b.exportedLayout(), nil
 	}
 	file, err := b.source.open()

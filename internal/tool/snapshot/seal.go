@@ -27,18 +27,18 @@ const (
 	mostSeals   = 1024
 )
 
-// sealsID is the highest id below layoutsID in layer 0's partition. In another, a full link could keep the seals far behind the weights.
+// sealsID is the highest id below layoutID in layer 0's partition. In another, a full link could keep the seals far behind the weights.
 func sealsID(table client.Table, partitions int) uint64 {
-	keys, id := idOf(table), uint64(layoutsID-1)
+	keys, id := idOf(table), uint64(layoutID-1)
 	for partition.Of(keys.Key(id), partitions) != partition.Of(keys.Key(0), partitions) {
 		id--
 	}
 	return id
 }
 
-// describes reports whether a row is one of the two that say how layer 0 is laid out.
+// describes reports whether a row is one of those that say how layer 0 is laid out.
 func (m *importer) describes(table client.Table, id uint64) bool {
-	return table.Dimension == 0 && (id == layoutsID || id == sealsID(table, m.ids.partitions))
+	return table.Dimension == 0 && (id == layoutID || id == historyID || id == sealsID(table, m.ids.partitions))
 }
 
 type seal [sealWeights]byte
@@ -95,21 +95,19 @@ func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
 		return nil
 	}
 	seals = append(seals[max(0, len(seals)-mostSeals+1):], ours)
-	_, err = patiently(ctx, m.publisher.Publish, client.Batch{
-		Table: b.table.Name, IDs: []uint64{id}, Values: encodeSeals(b.table.Format, seals), RoundedTo: &client.Grid{}, Bulk: true,
-	}.Summed())
+	_, err = patiently(ctx, m.publisher.Publish, exactLayer(b.table, id, encodeSeals(b.table.Format, seals)))
 	return err
 }
 
 // noteIfUnsealed is for weights whose files do not say what their layout is. The origin may still have their seal.
 func (m *importer) noteIfUnsealed(ctx context.Context, table client.Table, value []byte) error {
-	list, err := readLayer(ctx, m.Origin, table, layoutsID)
-	if err != nil || list == nil {
+	list, err := readLayouts(ctx, m.Origin, table)
+	if err != nil || len(list.all()) == 0 {
 		return err
 	}
 	live, err := readLayer(ctx, m.Origin, table, sealsID(table, m.ids.partitions))
 	seals := decodeSeals(table.Format, live)
-	sealed := slices.ContainsFunc(decodeLayouts(table.Format, list), func(l moduleLayout) bool { return slices.Contains(seals, sealOf(l, value)) })
+	sealed := slices.ContainsFunc(list.all(), func(l moduleLayout) bool { return slices.Contains(seals, sealOf(l, value)) })
 	m.count(table, func(o *Outcome) { o.Unsealed = !sealed })
 	return err
 }
@@ -126,8 +124,8 @@ func (e Export) sealedLayout(ctx context.Context, table client.Table, pages []*f
 	if err != nil || seals == nil {
 		return "", err
 	}
-	list, err := readLayer(ctx, origin, table, layoutsID)
-	for _, l := range decodeLayouts(table.Format, list) {
+	list, err := readLayouts(ctx, origin, table)
+	for _, l := range list.all() {
 		if slices.Contains(decodeSeals(table.Format, seals), sealOf(l, pages[at].Values)) {
 			return hex.EncodeToString(l[:]), nil
 		}

@@ -11,7 +11,7 @@ from torch import nn
 import freshet.torch
 from freshet import FreshetError, Publisher
 from freshet.local import Cluster
-from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
+from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, seals_id, seals_in, whole_list
 
 FORMATS = ["fp32", "fp16", "bf16", "int8"]
 
@@ -61,7 +61,8 @@ def mirror(publisher, table, module):
 
 
 def is_listed(publisher, table, module):
-    return Layout(module).matches(publisher._read(publisher.table(table), LAYOUT_ID, lambda: True))
+    rows = (publisher._read(publisher.table(table), id, lambda: True) for id in (LAYOUT_ID, HISTORY_ID))
+    return Layout(module).matches(whole_list(*rows))
 
 
 def matrix(rows, columns):

@@ -22,13 +22,14 @@ from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
 
-#: The id of the row that lists the layouts that row 0 of a dense table has had. Each takes 128 weights, which are 0 or
-#: 1 so that any format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest.
-#:
-#: A host gets the two rows apart, in any order. So the list only grows, and has one layout for each length. Whichever
-#: version of it a host has, it then says nothing of the sealed weights there, or what is true. `freshet import` keeps
-#: the same list, in internal/tool/snapshot/layout.go.
+#: The id of the row that has the layout of a dense table's row 0. That takes 128 weights, which are 0 or 1 so that any
+#: format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest. An earlier release's
+#: load_dense checks nothing unless this row is for as many weights, so it is brought up to date before each row 0.
 LAYOUT_ID = 2**63 - 1
+#: The id of the row that lists all the layouts of a table, once it has had several. A layout is in it before it leaves
+#: the row LAYOUT_ID. Together the two are the table's list, which only grows, and has one layout for each length.
+#: Deleting the row LAYOUT_ID empties it. `freshet import` keeps the same rows, in internal/tool/snapshot/layout.go.
+HISTORY_ID = 2**63 - 2**32
 #: How many seals are kept. A host's weights lag further the larger they and the other towers of their partition are,
 #: so between these it is 1 for 64 weights of them all.
 _FEWEST_SEALS, _MOST_SEALS = 16, 1024
@@ -112,13 +113,12 @@ class Layout:
                     digest.update(tensor.to("cpu", torch.long, copy=True).numpy().tobytes())
         return digest.intdigest()
 
-    def row(self, table: Table, earlier: NDArray[np.float32] | None = None) -> Batch:
-        """The row LAYOUT_ID, with this layout after those that it had."""
-        bits = np.vstack([_listed(earlier), self._bits()])
-        return Batch.writing(table, [LAYOUT_ID], bits.astype(np.float32), None, Grid(), bulk=True)
+    def row(self, table: Table) -> Batch:
+        """The row LAYOUT_ID."""
+        return _listing(table, LAYOUT_ID, self._bits())
 
     def matches(self, row: NDArray[np.float32] | None) -> bool | None:
-        """Whether this is the layout that a row LAYOUT_ID has for as many weights, or None if it has none."""
+        """Whether this is the layout that a list has for as many weights, or None if it has none."""
         ours = self._bits()
         for theirs in _listed(row):
             if np.array_equal(theirs[:64], ours[:64]):
@@ -137,6 +137,17 @@ class Layout:
 
 def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:
     return np.zeros((0, 128), np.bool_) if row is None or len(row) % 128 else (row > 0.5).reshape(-1, 128)
+
+
+def whole_list(current: NDArray[np.float32] | None, history: NDArray[np.float32] | None) -> NDArray[np.float32]:
+    """Joins the rows LAYOUT_ID and HISTORY_ID. If they disagree, an earlier release has written the first since."""
+    entries = [*_listed(history), *_listed(current)] if len(_listed(current)) else []
+    by_length = {entry[:64].tobytes(): entry for entry in entries}
+    return np.array(list(by_length.values()), np.float32).ravel()
+
+
+def _listing(table: Table, id: int, bits: NDArray[np.uint8] | NDArray[np.float32]) -> Batch:
+    return Batch.writing(table, [id], bits.astype(np.float32), None, Grid(), bulk=True)
 
 
 @functools.cache
@@ -164,7 +175,7 @@ def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
 
 
 class LayoutRow:
-    """A mirror's part in the row LAYOUT_ID, and in that of the seals."""
+    """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the seals."""
 
     def __init__(self, table: Table, layout: Layout, first: Snapshot) -> None:
         self._table, self._layout = table, layout
@@ -186,16 +197,30 @@ class LayoutRow:
 
     def _list(self, publisher: Publisher, withdrawn: threading.Event) -> None:
         pause = 0.0
-        while not self._is_in(self._read(publisher, withdrawn)):
+        while not np.array_equal(_listed(self._read(publisher, withdrawn)), [self._layout._bits()]):
+            if self._longer_list(publisher, withdrawn) is None:
+                # By the weights' own writer, so that a trainer which has been fenced cannot describe its successor's.
+                publisher.submit_batch(dataclasses.replace(self._layout.row(self._table), withdrawn=withdrawn)).wait()
+                break
             withdrawn.wait(secrets.SystemRandom().uniform(0, pause))  # Mirrors that start together fence each other.
             pause = min(2 * pause + 0.1, 10)
             with contextlib.suppress(FencedError), publisher._open_another(_WRITER) as writer:
-                # In this order, since others write the list before their weights.
-                held, earlier = self._read(publisher, withdrawn, 0), self._read(publisher, withdrawn)
-                if not self._is_in(earlier):
-                    self._check_undescribed(held, publisher.grid(self._table.name))
-                    writer.submit_batch(self._layout.row(self._table, earlier)).wait()
+                if longer := self._longer_list(publisher, withdrawn):
+                    writer.submit_batch(longer).wait()
         self._first = None
+
+    def _longer_list(self, publisher: Publisher, withdrawn: threading.Event) -> Batch | None:
+        """Returns the next write toward a list that has this layout and forgets no other, if any is needed."""
+        # In the opposite order to that in which they are written.
+        held, current, history = (self._read(publisher, withdrawn, id) for id in (0, LAYOUT_ID, HISTORY_ID))
+        listed = whole_list(current, history)
+        if not self._is_in(listed):
+            self._check_undescribed(held, publisher.grid(self._table.name))
+            listed = np.append(listed, self._layout._bits())
+        entries = _listed(listed)
+        if (len(entries) > 1 or history is not None) and not np.array_equal(_listed(history), entries):
+            return _listing(self._table, HISTORY_ID, listed)
+        return None if len(_listed(current)) else self._layout.row(self._table)
 
     def _check_undescribed(self, held: NDArray[np.float32] | None, grid: Grid) -> None:
         """A new entry also vouches for as many weights that hosts have already, so those must be this module's."""

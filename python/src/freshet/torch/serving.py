@@ -108,26 +108,32 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
         )
     described = reader.lookup(table, [LAYOUT_ID])
     matches = layout.matches(described.weights()[0] if described.found[0] else None)
-    if matches is None:
+    if matches is False:
+        raise ValueError(
+            f"table {table!r} has the weights of a module whose tensors have other names or shapes, or whose integer "
+            "buffers have other values: build it as the trainer does"
+        )
+    seal = layout.seal(rows.values[0])
+    if matches:
+        _wait_for_seal(reader, table, seal)
+    elif not _has_seal(reader, table, seal):  # While a table changes size, that row may be for the other weights.
         raise FreshetError(
             f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
             "were published as plain numbers, or imported by an earlier release: mirror or import the module with "
             "those same weights"
         )
-    if not matches:
-        raise ValueError(
-            f"table {table!r} has the weights of a module whose tensors have other names or shapes, or whose integer "
-            "buffers have other values: build it as the trainer does"
-        )
-    _wait_for_seal(reader, table, layout.seal(rows.values[0]))
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])
 
 
-def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
+def _has_seal(reader: Reader, table: str, seal: bytes) -> bool:
     id = seals_id(reader.table(table), len(reader._routes.places))
+    return seal in seals_in(reader.lookup(table, [id]).weights()[0])
+
+
+def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
     deadline = time.monotonic() + min(reader.timeout, _SEAL_PATIENCE)
-    while seal not in seals_in(reader.lookup(table, [id]).weights()[0]):
+    while not _has_seal(reader, table, seal):
         if time.monotonic() > deadline:
             raise FreshetError(
                 f"the region has weights of table {table!r} whose layout it does not know yet: try again. If this "
