@@ -243,7 +243,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
-- [One flipped bit in a leader's terms can stop a region for good](bug-flipped-term-in-a-leader.md) (open)
+- [One flipped bit in a leader's terms stopped a region for good](bug-flipped-term-in-a-leader.md)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)

@@ -17,5 +17,4 @@ Status said that publishes were lost, and only an override helped. No answer was
 
 **Cost.** 5 bytes in each frame that has a claim or a seal. For each copy, 32 bytes of memory for each term, and two comparisons of its terms on each tick.
 
-**Still under no check** are a leader's own record of its terms, its runs of versions and its keys, a term during the tick in which it flips, and the mark in a subscription on its way.
-By our reading a flip there could still stop a region or a group, and give no wrong answer. [One in the terms has since been seen](bug-flipped-term-in-a-leader.md).
+**Left** under no check were a leader's own record of its terms, its runs of versions and its keys. [A later fix](bug-flipped-term-in-a-leader.md) covers those, and lists what remains.

@@ -118,7 +118,7 @@ func (c *Copy) SetHistory(h history.History, ended bool) {
 	c.Lock()
 	defer c.Unlock()
 	if !c.Closed() {
-		c.Partition.Rows.History = h
+		c.TakeHistory(h)
 		c.termEnded = ended
 	}
 }

@@ -177,7 +177,7 @@ func (c *Copy) hearSubscriber(now time.Duration, peer *Peer, request *wire.Subsc
 func (in *Inbound) hearProgress(now time.Duration, progress *wire.Progress) {
 	c := in.copy
 	if newest := c.Partition.Timeline.Newest(); newest > c.known().Version && c.covers(c.known()) {
-		c.doubting.known = history.Keep(c.Partition.Rows.History.ClaimOf(newest))
+		c.doubting.known = history.Keep(c.soundHistory().ClaimOf(newest))
 		c.lostRows.found = false
 	}
 	if len(progress.Doubts) == 0 && len(c.doubting.doubts) == 0 {

@@ -38,10 +38,16 @@ type spareTerms struct {
 	of, first, second []history.Term
 }
 
-// mendTerms undoes a flip in the copy's terms since the last tick.
+// vouchFor reports whether the spares were made from these terms, and agree with each other.
+func (s *spareTerms) vouchFor(terms []history.Term) bool {
+	return len(terms) > 0 && len(terms) == len(s.of) && &terms[0] == &s.of[0] && slices.Equal(s.first, s.second)
+}
+
+// mendTerms undoes a flip in the copy's terms. It leaves the damaged slice as it is, since others may be reading it under
+// other locks. So whoever shares it has a checksum of its own: a ledger, and the session that announced it.
 func (c *Copy) mendTerms() {
 	terms, spare := &c.Partition.Rows.History.Terms, &c.spareTerms
-	if len(*terms) > 0 && len(*terms) == len(spare.of) && &(*terms)[0] == &spare.of[0] && slices.Equal(spare.first, spare.second) {
+	if spare.vouchFor(*terms) {
 		if slices.Equal(*terms, spare.first) {
 			return
 		}
@@ -51,10 +57,27 @@ func (c *Copy) mendTerms() {
 	*spare = spareTerms{*terms, slices.Clone(*terms), slices.Clone(*terms)}
 }
 
+// TakeHistory replaces the copy's history, and makes its spares at once. The lock must be held.
+func (c *Copy) TakeHistory(h history.History) {
+	c.Partition.Rows.History = h
+	c.mendTerms()
+}
+
+// soundHistory is the history as mendTerms would leave it. It is for what leaves the node, and needs only the read lock.
+func (c *Copy) soundHistory() history.History {
+	h := c.Partition.Rows.History
+	if c.spareTerms.vouchFor(h.Terms) {
+		h.Terms = c.spareTerms.first
+	}
+	return h
+}
+
 // Position returns how far the copy has got, and by which terms.
-func (c *Copy) Position() history.Position {
+func (c *Copy) Position() history.Position { return c.positionBy(c.Partition.Rows.History) }
+
+func (c *Copy) positionBy(h history.History) history.Position {
 	rows := c.Partition.Rows
-	position := rows.History.At(max(rows.Ceiling(), c.Partition.Timeline.Newest()))
+	position := h.At(max(rows.Ceiling(), c.Partition.Timeline.Newest()))
 	position.Restamped = max(position.Restamped, rows.Restamped)
 	return position
 }
@@ -72,10 +95,10 @@ type announcing struct {
 
 // announce puts the copy's position on a message, if it has entered another term since the last announcement.
 func (out *Outbound) announce(now time.Duration, message *wire.Message) {
-	position := out.copy.Position()
-	if position.Term() == out.announced {
+	if out.copy.Position().Term() == out.announced {
 		return
 	}
+	position := out.copy.positionBy(out.copy.soundHistory())
 	message.Position = encodePosition(position.For(min(out.receiverHighest, position.Highest)))
 	message.Position.Current = out.copy.isCurrent(now)
 	if !overtakes(message) {
@@ -88,23 +111,25 @@ func (out *Outbound) announce(now time.Duration, message *wire.Message) {
 func overtakes(message *wire.Message) bool { return message.GetChecked() != nil }
 
 // senderPosition returns where a session's sender stood, at least, when it made a message.
-func (in *Inbound) senderPosition(message *wire.Message) history.Position {
-	position := in.announced
+// It reports false if what the sender announced has been damaged since.
+func (in *Inbound) senderPosition(message *wire.Message) (position history.Position, sound bool) {
 	if message.Position != nil {
 		position = decodePosition(message.Position)
-	}
-	if !overtakes(message) {
-		in.announced = position
+		if !overtakes(message) {
+			in.announced, in.announcedSum = position, position.Sum(uint64(position.Highest))
+		}
+	} else if position = in.announced; position.Sum(uint64(position.Highest)) != in.announcedSum {
+		return position, false
 	}
 	position.Highest = max(position.Highest, in.Receiver.SenderFrontier)
-	return position
+	return position, true
 }
 
 // followHistory takes on a sender's history, if its message has raised the copy's highest version into another term.
 func (c *Copy) followHistory(sender history.Position, before row.Version) {
 	rows, highest := c.Partition.Rows, c.Position().Highest
 	if highest > before && rows.History.TermOf(highest) != sender.TermOf(highest) {
-		rows.History = rows.History.Join(sender.History)
+		c.TakeHistory(c.soundHistory().Join(sender.History))
 		c.divergence.onLostLog = debounce.Value[bool]{}
 	}
 }

@@ -24,7 +24,8 @@ type Inbound struct {
 	checking
 	verifying
 	// announced is the last position that the sender has told of.
-	announced history.Position
+	announced    history.Position
+	announcedSum history.Sum
 	// hurried is the last awaited time that the sender was told of, and nextHurry the earliest that it may be told of another.
 	hurried, nextHurry time.Duration
 	// heardAt is when the session began, or its last message came; see stall.go.
@@ -82,7 +83,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	in.secret = request.CheckSecret
 	c.Inbound = append(c.Inbound, in)
 	peer.subscribed.Store(true)
-	position := c.Position()
+	position := c.positionBy(c.soundHistory())
 	in.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))})
 }
 
@@ -168,7 +169,13 @@ func (c *Copy) prepare(peer *Peer, context feed.Context, message *wire.Message) 
 // handle takes a message from the session's sender, unless that has followed another log; see history.go.
 func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wire.Message) {
 	c := in.copy
-	sender, before := in.senderPosition(message), c.Position()
+	sender, sound := in.senderPosition(message)
+	if !sound {
+		c.Log.Warn("beginning a feed again, since its sender's terms were damaged here: check this machine's memory", "from", in.Peer.Remote.Name)
+		in.Unsubscribe()
+		return
+	}
+	before := c.Position()
 	in.hearAnswer(context.Now, sender, message)
 	if !sender.MayFeed(before) {
 		in.rejectDiverged(context.Now, message.Position.GetCurrent())

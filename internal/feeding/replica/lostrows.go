@@ -30,8 +30,7 @@ type lostRows struct {
 
 // heldClaim is the highest version that may be among the copy's rows.
 func (c *Copy) heldClaim() history.Claim {
-	rows := c.Partition.Rows
-	return rows.History.ClaimOf(rows.Ceiling())
+	return c.soundHistory().ClaimOf(c.Partition.Rows.Ceiling())
 }
 
 // stateName tells the copy's present rows from those that it has held at other times, in this life or another.

@@ -3,12 +3,18 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 // hidden follows fields that may be unexported, through pointers and the first element of any slice.
@@ -102,9 +108,6 @@ func TestAClaimThatFlipsOnItsWayEndsTheConnection(t *testing.T) {
 }
 
 func TestABitThatFlipsInALeadersTermsMakesNoWitness(t *testing.T) {
-	if knownbug.StillFails(t, "nothing was lost, but the leader takes") {
-		return
-	}
 	for word, words := 0, 1; word < words; word++ {
 		s := newSealedRegion(t, math.Inf(1))
 		s.pass(2 * time.Second)
@@ -114,5 +117,133 @@ func TestABitThatFlipsInALeadersTermsMakesNoWitness(t *testing.T) {
 		s.join(s.origin.Node, s.relays[0].Node.Node) // as after a cut
 		s.pass(3 * time.Second)
 		s.expectNoWitness()
+	}
+}
+
+// newRegionWithTwoTerms has a run of versions in each.
+func newRegionWithTwoTerms(t *testing.T) *sealedRegion {
+	s := newSealedRegion(t, math.Inf(1))
+	s.pass(2 * time.Second)
+	s.elect()
+	s.publishAndFeed(2)
+	s.pass(2 * time.Second)
+	return s
+}
+
+func TestALeaderWhosePastHasFlippedRecordsNothingAndReloads(t *testing.T) {
+	past := func(s *sealedRegion) reflect.Value { return hidden(s.ledger.Refusals(), "past") }
+	for name, place := range map[string]func(*sealedRegion) []*uint64{
+		"position": func(s *sealedRegion) []*uint64 { return wordsOf(past(s).FieldByName("position")) },
+		"runs":     func(s *sealedRegion) []*uint64 { return wordsOf(past(s).FieldByName("runs")) },
+		"key": func(s *sealedRegion) []*uint64 {
+			return []*uint64{(*uint64)(hidden(s.ledger.Refusals(), "keys").Addr().UnsafePointer())}
+		},
+		"override and next term": func(s *sealedRegion) []*uint64 {
+			return []*uint64{(*uint64)(&s.ledger.history.Restamped), &s.ledger.nextTerm}
+		},
+	} {
+		for word := range len(place(newRegionWithTwoTerms(t))) {
+			t.Run(fmt.Sprint(name, " ", word), func(t *testing.T) {
+				s := newRegionWithTwoTerms(t)
+				*place(s)[word] ^= 1 << 50
+				s.join(s.origin.Node, s.relays[0].Node.Node)
+				s.pass(3 * time.Second)
+				s.expectNoWitness()
+				if err := s.ledger.Freeze().Save(io.Discard); !errors.Is(err, group.ErrMemory) {
+					t.Errorf("saving it gives %v", err)
+				}
+				if !s.ledger.Poll(s.now).Damaged {
+					t.Error("it does not ask to be reloaded")
+				}
+				marked := s.ledger.copies[0].AsOf()
+				if s.step(); s.ledger.copies[0].AsOf() != marked {
+					t.Error("it has made a mark")
+				}
+				if _, err := s.ledger.Apply(s.now, TermEntry(99)); !errors.Is(err, group.ErrNotLeader) {
+					t.Errorf("an entry gives %v", err)
+				}
+
+				log := s.log
+				s.ledger.Reset(s.now)
+				for _, entry := range log {
+					s.commit(entry)
+				}
+				s.ledger.SetLeading(true)
+				s.publishAndFeed(3)
+				s.pass(3 * time.Second)
+				s.expectNoWitness()
+			})
+		}
+	}
+}
+
+func TestAnImageWhosePastFlipsWhileItWaitsIsNotSaved(t *testing.T) {
+	for name, flip := range map[string]func(*summary){
+		"term":    func(s *summary) { s.History.Terms[0].ID ^= 1 },
+		"run":     func(s *summary) { s.Lineage.Runs[0] ^= 1 },
+		"key":     func(s *summary) { s.Lineage.Keys[0][len(lineage.Key{})-1] ^= 1 },
+		"version": func(s *summary) { s.Version ^= 1 },
+	} {
+		f := newSealingLeader(t)
+		frozen := f.Freeze().(*image)
+		flip(&frozen.summary)
+		if err := frozen.Save(io.Discard); !errors.Is(err, group.ErrMemory) || !f.Poll(0).Damaged {
+			t.Errorf("with a flipped %s, saving gives %v", name, err)
+		}
+	}
+}
+
+// A relay keeps the terms that it is told of, and would pass a false one off as the origin's.
+func TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy(t *testing.T) {
+	exchange := func(s *sealedRegion) {
+		for range 10 {
+			for _, ends := range s.links {
+				if err := errors.Join(ends[1].Receive(s.now, ends[0].Next(s.now, nil, math.Inf(1))), ends[0].Receive(s.now, ends[1].Next(s.now, nil, math.Inf(1)))); err != nil {
+					s.t.Fatal(err)
+				}
+			}
+		}
+	}
+	for name, flipped := range map[string]func(*sealedRegion) []history.Term{
+		"in the leader": func(s *sealedRegion) []history.Term { return s.ledger.history.Terms },
+		"in a relay": func(s *sealedRegion) []history.Term {
+			exchange(s)
+			return s.relays[0].Copy(0).Partition.Rows.History.Terms
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealedRegion(t, math.Inf(1))
+			s.pass(2 * time.Second)
+			s.elect()
+			s.publish(1, 2)
+			want := slices.Clone(s.ledger.history.Terms)
+			terms := flipped(s)
+			if len(terms) != len(want) {
+				t.Fatalf("the new term has not arrived: %v", terms)
+			}
+			terms[len(terms)-1].ID ^= 1 << 50
+			exchange(s)
+			s.pass(3 * time.Second)
+			for _, relay := range s.relays {
+				if got := relay.Copy(0).Position().Terms; !slices.Equal(got, want) {
+					t.Errorf("%s has the terms %v, not %v", relay.Options().Self.Name, got, want)
+				}
+			}
+			s.expectNoWitness()
+		})
+	}
+}
+
+func TestAMendedTermIsNotDamagedAgainByTheSessionThatBroughtIt(t *testing.T) {
+	s := newSealedRegion(t, math.Inf(1))
+	s.pass(2 * time.Second)
+	relay := s.relays[0].Copy(0)
+	want := slices.Clone(relay.Position().Terms)
+	relay.Partition.Rows.History.Terms[0].After ^= 1 << 62 // the session that brought the term shares its memory
+	s.pass(time.Second)
+	s.publishAndFeed(2)
+	s.pass(3 * time.Second)
+	if got := relay.Position().Terms; !slices.Equal(got, want) {
+		t.Errorf("the relay has the terms %v, not %v", got, want)
 	}
 }

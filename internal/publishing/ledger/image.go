@@ -33,6 +33,8 @@ type image struct {
 	frontiers   []row.Version
 	// damaged says that the summary's version is not to be trusted.
 	damaged bool
+	// sum is the summary's lineageSum as of Freeze.
+	sum history.Sum
 }
 
 type summary struct {
@@ -54,6 +56,10 @@ type summary struct {
 	Written, Deleted *touchedRecord `json:",omitempty"`
 }
 
+func (s *summary) lineageSum() history.Sum {
+	return s.Lineage.Sum(history.Position{History: s.History, Highest: s.Version}).With(s.NextTerm, 0)
+}
+
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
@@ -65,7 +71,7 @@ func (l *Ledger) Freeze() group.Image {
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
 	}
-	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, damaged: l.versionDamaged()}
+	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, sum: frozen.lineageSum(), damaged: l.versionDamaged()}
 }
 
 func (m *image) Save(w io.Writer) error {
@@ -79,7 +85,7 @@ func (m *image) Save(w io.Writer) error {
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
 	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
-	if slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
+	if m.summary.lineageSum() != m.sum || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
 		m.ledger.MarkDamaged()
 		return group.ErrMemory
 	}

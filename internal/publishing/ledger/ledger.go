@@ -57,7 +57,9 @@ type Ledger struct {
 	history  history.History
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
-	refusals lineage.Refusals
+	// historySum covers history and nextTerm. The copies and refusals share the terms' memory.
+	historySum history.Sum
+	refusals   lineage.Refusals
 	// doubts and halted are what the copies were last told of the witnesses, and witnessesAt the end of a pause in proposing those.
 	doubts      []replica.Doubt
 	halted      bool
@@ -106,8 +108,10 @@ func (l *Ledger) copyOf(p partition.ID) (int, bool) {
 func (l *Ledger) setVersion(version row.Version) { l.version, l.versionCopy = version, version }
 
 // versionDamaged is asked before each use of the version. One that had flipped would be given to every later row.
-// One that has missed an entry is as wrong.
-func (l *Ledger) versionDamaged() bool { return l.version != l.versionCopy || l.missedEntry.Load() }
+// One that has missed an entry is as wrong, and so is one whose terms, runs or keys are damaged.
+func (l *Ledger) versionDamaged() bool {
+	return l.version != l.versionCopy || l.missedEntry.Load() || l.historyDamaged() || l.refusals.Damaged()
+}
 
 // MarkDamaged is part of group.Machine.
 func (l *Ledger) MarkDamaged() { l.missedEntry.Store(true) }
@@ -141,7 +145,7 @@ func (l *Ledger) Drop() {
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
 	l.logged.Store(nil)
-	l.history, l.nextTerm = history.History{}, 0
+	l.history, l.nextTerm, l.historySum = history.History{}, 0, 0
 	l.refusals.Load(history.Position{}, lineage.Saved{})
 	l.doubts, l.halted = nil, false
 	l.grids.Store(nil)
@@ -249,7 +253,9 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		}
 	}
 	if version == next {
-		l.issue(next)
+		if !l.issue(next) {
+			return 0, group.ErrNotLeader
+		}
 		l.setChanges(l.changes.afterPublish(next, p))
 		l.leftAlone.note(next, p, l.unchanged.Positions)
 		l.rescued.note(next, p)
@@ -271,7 +277,9 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	if err != nil || !p.Table.Valid() {
 		return 0, errMalformed
 	}
-	l.issue(l.version.Next(time.Unix(p.Second, 0)))
+	if !l.issue(l.version.Next(time.Unix(p.Second, 0))) {
+		return 0, group.ErrNotLeader
+	}
 	l.setChanges(l.changes.afterDelete(l.version))
 	l.deleted.noteAll(l.version)
 	for _, held := range l.copies {
@@ -314,9 +322,11 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 	if l.versionDamaged() {
 		return
 	}
-	l.exact = true
 	l.refusals.Confirm(l.version, asOf)
-	l.reviewClaims(asOf)
+	if l.reviewClaims(asOf); l.versionDamaged() { // then the claims have not been judged
+		return
+	}
+	l.exact = true
 	l.sampler.SetCurrent(l.group, true)
 	for _, held := range l.copies {
 		held.Confirm(l.version, asOf)
@@ -347,13 +357,14 @@ func (l *Ledger) Withheld() bool { return l.withheld.Load() }
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {
 	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
+	l.reviewClaims(now)
+	condition.Damaged = l.versionDamaged()
 	for _, held := range l.copies {
 		unsaved, bytes := held.Unsaved()
 		condition.Unsaved, condition.Held = condition.Unsaved+unsaved, condition.Held+bytes
 		condition.Warm = condition.Warm && held.Warm(now)
-		condition.Damaged = condition.Damaged || held.Damaged() || l.versionDamaged()
+		condition.Damaged = condition.Damaged || held.Damaged()
 	}
-	l.reviewClaims(now)
 	condition.Notes = l.takeWitnesses(now)
 	if notes := l.takeNotes(now); notes != nil {
 		condition.Notes = append(condition.Notes, notes)

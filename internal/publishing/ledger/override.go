@@ -3,6 +3,9 @@ package ledger
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 // kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, an era, and flags.
@@ -39,7 +42,7 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	}
 	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
 	if len(body) >= 24 {
-		l.nextTerm = binary.LittleEndian.Uint64(body[8:])
+		l.keepHistory(l.history, binary.LittleEndian.Uint64(body[8:]))
 		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
 	}
 	var flags uint64
@@ -55,8 +58,10 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	for version.Era() <= era {
 		version = version.NextEra(wall)
 	}
-	l.history.Restamped = version
-	l.issue(version)
+	l.keepHistory(history.History{Terms: l.history.Terms, Restamped: version}, l.nextTerm)
+	if !l.issue(version) {
+		return 0, group.ErrNotLeader
+	}
 	changed := l.changes.afterOverride()
 	if flags&rewritesRows != 0 {
 		changed.Rewritten = version

@@ -39,16 +39,33 @@ func (l *Ledger) nameTerm(body []byte) error {
 
 // issue must come before any copy takes a version. A term enters the history only with
 // its first version, so a backup that lacks nothing but elections has lost nothing.
-func (l *Ledger) issue(version row.Version) {
+// If it reports false, no copy may take the version: the ledger is damaged, and will apply the entry after a reload.
+func (l *Ledger) issue(version row.Version) bool {
 	if l.nextTerm != 0 {
 		l.setHistory(l.history.Begin(history.Term{ID: l.nextTerm, After: l.version}), 0)
 	}
 	l.setVersion(version)
 	l.refusals.Issue(l.history, version)
+	return !l.versionDamaged()
+}
+
+func (l *Ledger) historyDamaged() bool { return l.history.Sum(l.nextTerm) != l.historySum }
+
+// keepHistory makes the new checksum before it lets go of the old, since the new history was made from the old.
+func (l *Ledger) keepHistory(h history.History, nextTerm uint64) (sound bool) {
+	sum := h.Sum(nextTerm)
+	if l.historyDamaged() {
+		l.MarkDamaged()
+		return false
+	}
+	l.history, l.nextTerm, l.historySum = h, nextTerm, sum
+	return true
 }
 
 func (l *Ledger) setHistory(h history.History, nextTerm uint64) {
-	l.history, l.nextTerm = h, nextTerm
+	if !l.keepHistory(h, nextTerm) {
+		return
+	}
 	for _, held := range l.copies {
 		held.SetHistory(h, nextTerm != 0)
 	}

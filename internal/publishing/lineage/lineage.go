@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -39,6 +40,8 @@ type Refusals struct {
 	past     past
 	witnessing
 	sealing
+	// sum covers the past's position, and the keys.
+	sum history.Sum
 }
 
 // subscriber is one relay's copy of a partition.
@@ -73,6 +76,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 	proved := earlier != nil && earlier.proved || s.Diverged || s.Known.Version <= own && !l.past.covers(s.Known)
 
 	switch {
+	case !l.sound(): // the copies share the terms, so Diverged may be wrong too
 	case !proved && theirs <= own:
 		delete(l.refusals, who)
 		return true
@@ -92,7 +96,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 func (l *Refusals) Confirm(version row.Version, asOf time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.confirmed = asOf
+	l.confirmed = history.Keep(asOf)
 	maps.DeleteFunc(l.refusals, func(_ subscriber, r *refusal) bool { return asOf-r.last > rememberFor })
 	for _, r := range l.refusals {
 		if r.first < asOf && r.version > version {

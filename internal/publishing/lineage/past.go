@@ -24,18 +24,35 @@ type past struct {
 	live bool
 	// runs is the newest versions, in rising order.
 	runs []run
+	// damaged says that a check has failed; see damage.go.
+	damaged bool
 }
 
 // run is some consecutive versions, all of which were issued.
-type run struct{ first, last row.Version }
+type run struct {
+	first, last row.Version
+	sum         history.Sum
+}
 
-func (p *past) issue(terms history.History, version row.Version) {
-	p.position, p.termEnded = history.Position{History: terms, Highest: version}, false
-	if n := len(p.runs); n > 0 && p.runs[n-1].last+1 == version {
-		p.runs[n-1].last = version
-		return
+func newRun(first, last row.Version) run {
+	return run{first, last, history.Sum(0).With(uint64(first), uint64(last))}
+}
+
+// run is the only way to read one. There are too many to check them all on each use.
+func (p *past) run(i int) run {
+	r := p.runs[i]
+	p.damaged = p.damaged || r != newRun(r.first, r.last)
+	return r
+}
+
+func (p *past) addToRuns(version row.Version) {
+	if n := len(p.runs); n > 0 {
+		if newest := p.run(n - 1); newest.last+1 == version {
+			p.runs[n-1] = newRun(newest.first, version)
+			return
+		}
 	}
-	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], run{version, version})
+	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], newRun(version, version))
 }
 
 // covers is history.Position.Covers for a mark. A mark's version was issued, so it cannot lie in a gap.
@@ -43,11 +60,11 @@ func (p *past) covers(mark history.Claim) bool {
 	if !p.position.Covers(mark) {
 		return false
 	}
-	if mark.Version < p.position.Restamped || len(p.runs) == 0 || mark.Version < p.runs[0].first {
+	if mark.Version < p.position.Restamped || len(p.runs) == 0 || mark.Version < p.run(0).first {
 		return true
 	}
-	at := sort.Search(len(p.runs), func(i int) bool { return p.runs[i].last >= mark.Version })
-	return at < len(p.runs) && p.runs[at].first <= mark.Version
+	at := sort.Search(len(p.runs), func(i int) bool { return p.run(i).last >= mark.Version })
+	return at < len(p.runs) && p.run(at).first <= mark.Version
 }
 
 // forgotten reports whether a version is from before the oldest term that the log remembers.
@@ -67,9 +84,10 @@ type Saved struct {
 func (l *Refusals) Issue(terms history.History, version row.Version) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.past.issue(terms, version)
-	l.sealNewest()
-	l.past.live = l.past.live || l.confirmed != 0
+	l.replace(history.Position{History: terms, Highest: version}, l.keys)
+	l.past.addToRuns(version)
+	l.past.termEnded = false
+	l.past.live = l.past.live || l.confirmed.Get() != 0
 }
 
 // Publishing reports whether the group has been seen to issue a new version since this member was loaded.
@@ -86,13 +104,14 @@ func (l *Refusals) EndTerm() {
 	l.past.termEnded = true
 }
 
-// Save returns what Load needs.
+// Save returns what Load needs. Ask Damaged afterwards.
 func (l *Refusals) Save() Saved {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	saved := Saved{Witnesses: slices.Clone(l.recorded), Keys: slices.Clone(l.keys), Runs: make([]uint64, 0, 2*len(l.past.runs))}
 	var previous row.Version
-	for _, r := range l.past.runs {
+	for i := range l.past.runs {
+		r := l.past.run(i)
 		saved.Runs = append(saved.Runs, uint64(r.first-previous), uint64(r.last-r.first))
 		previous = r.last
 	}
@@ -104,13 +123,12 @@ func (l *Refusals) Load(position history.Position, saved Saved) {
 	l.Forget()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.past, l.recorded = past{position: position}, saved.Witnesses
-	l.sealing = sealing{keys: saved.Keys}
-	l.sealNewest()
+	l.past, l.sealing, l.sum, l.recorded = past{}, sealing{}, 0, saved.Witnesses
+	l.replace(position, saved.Keys)
 	var previous row.Version
 	for rest := saved.Runs; len(rest) >= 2; rest = rest[2:] {
 		first := previous + row.Version(rest[0])
 		previous = first + row.Version(rest[1])
-		l.past.runs = append(l.past.runs, run{first, previous})
+		l.past.runs = append(l.past.runs, newRun(first, previous))
 	}
 }

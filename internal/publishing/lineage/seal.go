@@ -46,7 +46,9 @@ func (l *Refusals) sealNewest() {
 	if len(l.keys) > 0 {
 		newest = l.keys[len(l.keys)-1].seal(newest.Claim)
 	}
-	l.newest = history.Keep(newest)
+	if l.sound() {
+		l.newest = history.Keep(newest)
+	}
 }
 
 // isSealed reports whether a claim is in this group's own words.
@@ -63,7 +65,7 @@ func isSeal(t exporter.Testimony) bool {
 func (l *Refusals) WantsKey() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.keys) == 0 && l.confirmed != 0 && (l.past.live || l.past.position.Highest == 0 && len(l.uncovered) == 0)
+	return len(l.keys) == 0 && l.confirmed.Get() != 0 && (l.past.live || l.past.position.Highest == 0 && len(l.uncovered) == 0)
 }
 
 // AddKey applies a key's entry.
@@ -71,8 +73,7 @@ func (l *Refusals) AddKey(key Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !slices.Contains(l.keys, key) {
-		l.keys = append(l.keys[max(0, len(l.keys)+1-maxKeys):], key)
-		l.sealNewest()
+		l.replace(l.past.position, append(l.keys[max(0, len(l.keys)+1-maxKeys):], key))
 	}
 }
 
@@ -89,7 +90,7 @@ func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.
 	defer l.mu.Unlock()
 	ahead := func(t exporter.Testimony) bool { return t.Relay == relay.Name && t.Kind != wire.Claim_KIND_HOSTS }
 	inRegion := func(w Witness) bool { return w.Region == relay.Site }
-	if !l.feeding || l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {
+	if !l.feeding || l.past.damaged || l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {
 		return history.Seal{}
 	}
 	if witnesses := l.witnesses(); halting(witnesses) != nil || slices.ContainsFunc(witnesses, inRegion) {
@@ -106,7 +107,7 @@ func (l *Refusals) Borne(claimed []exporter.Testimony) bool {
 	defer l.mu.Unlock()
 	return !slices.ContainsFunc(claimed, l.lacks) && slices.ContainsFunc(claimed, func(t exporter.Testimony) bool {
 		runs := l.past.runs
-		recent := len(runs) == 0 && t.Version == l.past.position.Highest || len(runs) > 0 && t.Version >= runs[max(0, len(runs)-recentRuns)].first
-		return isSeal(t) && recent && t.Heard < min(l.confirmed, l.reviewed) && l.isSealed(t)
-	})
+		recent := len(runs) == 0 && t.Version == l.past.position.Highest || len(runs) > 0 && t.Version >= l.past.run(max(0, len(runs)-recentRuns)).first
+		return isSeal(t) && recent && t.Heard < min(l.confirmed.Get(), l.reviewed) && l.isSealed(t)
+	}) && l.sound()
 }

@@ -87,7 +87,7 @@ type witnessing struct {
 	// uncovered is the claims of connected relays that the log lacked at the last review. That proves
 	// nothing if they were heard after confirmed: this member may be deposed, or still applying its log.
 	uncovered []exporter.Testimony
-	confirmed time.Duration
+	confirmed history.Thrice[time.Duration]
 	// reviewed is a moment before the last review took its claims.
 	reviewed time.Duration
 	// waitUntil is when publishes stop waiting for a second witness.
@@ -139,16 +139,20 @@ func isRelay(name string) func(Witness) bool { return func(w Witness) bool { ret
 func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doubts []replica.Doubt, halted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reviewed = max(l.reviewed, now)
-	l.uncovered = slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return !l.lacks(t) })
-	for _, t := range l.uncovered {
-		if t.Heard >= l.confirmed || !l.showsLoss(t) {
-			continue
+	uncovered := slices.DeleteFunc(claimed, func(t exporter.Testimony) bool { return !l.lacks(t) })
+	var shown []Witness
+	for _, t := range uncovered {
+		if t.Heard < l.confirmed.Get() && l.showsLoss(t) {
+			shown = append(shown, l.witnessOf(t))
 		}
-		w := l.witnessOf(t)
-		if _, news := withWitness(l.witnesses(), w); news {
-			l.found, _ = withWitness(l.found, w)
-			l.waitUntil = now + secondWitnessWithin
+	}
+	if l.sound() {
+		l.reviewed, l.uncovered = max(l.reviewed, now), uncovered
+		for _, w := range shown {
+			if _, news := withWitness(l.witnesses(), w); news {
+				l.found, _ = withWitness(l.found, w)
+				l.waitUntil = now + secondWitnessWithin
+			}
 		}
 	}
 	witnesses := l.witnesses()
@@ -170,7 +174,7 @@ func (l *Refusals) Suspects() (relays []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range l.uncovered {
-		if t.Heard < l.confirmed && l.suggestsLoss(t) && !l.showsLoss(t) && !slices.Contains(relays, t.Relay) {
+		if t.Heard < l.confirmed.Get() && l.suggestsLoss(t) && !l.showsLoss(t) && !slices.Contains(relays, t.Relay) {
 			relays = append(relays, t.Relay)
 		}
 	}
@@ -214,6 +218,9 @@ func (l *Refusals) Halted(now time.Duration) error {
 			witnesses, _ = withWitness(witnesses, l.witnessOf(t))
 		}
 	}
+	if !l.sound() {
+		return errors.New("this node has found damage in its memory, and is loading the group again: try again")
+	}
 	if halting(witnesses) != nil || now < l.waitUntil {
 		return fmt.Errorf("%w, or this node is behind its group: try again, and if that lasts see `freshet status`", ErrBehind)
 	}
@@ -237,7 +244,7 @@ func (l *Refusals) claimedAhead() (names []string) {
 		names = append(names, w.Relay)
 	}
 	for _, t := range l.uncovered {
-		if t.Kind == wire.Claim_KIND_HOSTS && t.Heard < l.confirmed {
+		if t.Kind == wire.Claim_KIND_HOSTS && t.Heard < l.confirmed.Get() {
 			names = append(names, HostOf+t.Relay)
 		}
 	}
