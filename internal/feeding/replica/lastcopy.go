@@ -26,6 +26,9 @@ type lastCopy struct {
 	lackedAt time.Duration
 	// unconfirmed says that there is one, and that no mark is on its way to end it.
 	unconfirmed bool
+	// signed says that a tick has seen hasSign, and signAt since when.
+	signed bool
+	signAt time.Duration
 	// besideALoss says that this copy's marks have stopped, and that another of the node's has a sign of a loss. This one's relays may all be down.
 	besideALoss bool
 	// newestMark is the time of the newest mark, and markCame when a tick first saw that.
@@ -71,16 +74,20 @@ func (c *Copy) tickLastCopy(now time.Duration) {
 	}
 	stopped := now-l.markCame >= marksStoppedAfter
 	l.unconfirmed = l.lacked != 0 && (answered || stopped)
-	if c.lostRows.found || l.unconfirmed {
+	if !l.signed {
+		l.signAt = now
+	}
+	if l.signed = c.hasSign(); l.signed {
 		c.Node.suspectsLossUntil.Store(int64(now + marksStoppedAfter))
 	}
 	l.besideALoss = c.Node.hooks.RowsOnlyInMemory && stopped && int64(now) < c.Node.suspectsLossUntil.Load()
 	l.kept = l.kept && c.holdsLostRows()
 }
 
-func (c *Copy) holdsLostRows() bool {
-	return c.lostRows.found || c.lastCopy.unconfirmed || c.lastCopy.besideALoss
-}
+// hasSign reports whether the copy has a sign of a loss from its own relays.
+func (c *Copy) hasSign() bool { return c.lostRows.found || c.lastCopy.unconfirmed }
+
+func (c *Copy) holdsLostRows() bool { return c.hasSign() || c.lastCopy.besideALoss }
 
 // KeepIfWanted calls save, with no lock held, if the copy may be the last to hold some publishes. A host's
 // driver calls it from time to time. save reports whether the copy's checkpoint is up to date.
@@ -98,19 +105,35 @@ func (c *Copy) KeepIfWanted(save func() bool) {
 }
 
 // Keeping takes each copy's lock.
+//
+// A copy whose marks have only just stopped is not wanted on disk yet, and looks like one that has lost nothing.
+// So a host has not finished until each of its copies is saved, or has had a mark that was made after the newest sign.
 func (n *Node) Keeping() (all Keeping) {
 	if !n.hooks.RowsOnlyInMemory {
 		return NothingToKeep
 	}
+	newestSign, oldestMark := time.Duration(math.MinInt64), time.Duration(math.MaxInt64)
 	for c := range n.Copies {
-		all = max(all, c.keeping())
+		c.RLock()
+		own, l := c.keeping(), &c.lastCopy
+		switch {
+		case c.hasSign() && !l.signed:
+			own = NotYetKept // until a tick has dated the sign
+		case c.hasSign():
+			newestSign = max(newestSign, l.signAt)
+		case own == NothingToKeep:
+			oldestMark = min(oldestMark, l.newestMark)
+		}
+		c.RUnlock()
+		all = max(all, own)
+	}
+	if oldestMark <= newestSign {
+		return NotYetKept
 	}
 	return all
 }
 
 func (c *Copy) keeping() Keeping {
-	c.RLock()
-	defer c.RUnlock()
 	switch {
 	case c.lastCopy.kept && c.Partition.Changed == c.upkeep.saved:
 		return Kept
