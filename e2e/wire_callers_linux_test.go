@@ -21,14 +21,7 @@ import (
 // startHost adds a plain host to Europe, and waits until it is ready.
 func (r *wireRig) startHost() *wireNode {
 	relays := r.addresses(r.in("europe"))
-	r.add("host", "europe", "europe-host", "0/1")
-	host := r.nodes[len(r.nodes)-1]
-	host.Environment = []string{"FRESHET_TLS=" + filepath.Join(r.folder, "certs", "host", "europe")}
-	host.Command = []string{
-		plainBinary, "host", "--name", host.name, "--data", filepath.Join(r.folder, host.name), "--region", "europe", "--shard", host.shard,
-		"--listen", host.Machine.Address, "--relay", strings.Join(relays, ","),
-	}
-	r.must(host.Start())
+	host := r.launchHost()
 	r.await(func(status *freshetv1.StatusResponse) error {
 		if int(status.Regions[0].HostsReady) <= len(relays) {
 			return fmt.Errorf("%s is not ready: %v", host.name, status.Warnings)
@@ -38,9 +31,27 @@ func (r *wireRig) startHost() *wireNode {
 	return host
 }
 
+// launchHost is startHost without the wait.
+func (r *wireRig) launchHost() *wireNode {
+	relays := r.addresses(r.in("europe"))
+	r.add("host", "europe", "europe-host", "0/1")
+	host := r.nodes[len(r.nodes)-1]
+	host.Environment = []string{"FRESHET_TLS=" + filepath.Join(r.folder, "certs", "host", "europe")}
+	host.Command = []string{
+		plainBinary, "host", "--name", host.name, "--data", filepath.Join(r.folder, host.name), "--region", "europe", "--shard", host.shard,
+		"--listen", host.Machine.Address, "--relay", strings.Join(relays, ","),
+	}
+	r.must(host.Start())
+	return host
+}
+
 // probe returns a node's whole answer to a probe from some machine.
 func (r *wireRig) probe(from *network.Machine, node *wireNode) (string, error) {
-	connection, err := from.Dial(r.ctx, node.Machine.Address)
+	return probeUntil(r.ctx, from, node)
+}
+
+func probeUntil(ctx context.Context, from *network.Machine, node *wireNode) (string, error) {
+	connection, err := from.Dial(ctx, node.Machine.Address)
 	if err != nil {
 		return "", err
 	}
@@ -87,6 +98,59 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	r.checkBudget("while a caller kept trying", back, began)
+}
+
+// The same job tries a host on an empty folder, whose relays are down. So does a probe of the host's own site, from another subnet.
+func TestAHostThatHasHeardFromNoRelayKeepsItsCallersWithinTheBudget(t *testing.T) {
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
+	relays := r.in("europe")
+	for _, relay := range relays {
+		relay.Kill()
+	}
+	host, back := r.launchHost(), wireToEurope.Reverse()
+	job, err := r.wan.AddMachine(wireOrigin)
+	r.must(err)
+	subnet, err := netip.MustParseAddrPort(host.Machine.Address).Addr().Prefix(24)
+	r.must(err)
+	neighbour := host.Machine
+	for subnet.Contains(netip.MustParseAddrPort(neighbour.Address).Addr()) {
+		neighbour, err = r.wan.AddMachine("europe")
+		r.must(err)
+	}
+	probe := func(from *network.Machine) (string, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, time.Second) // a blocked caller hears nothing
+		defer cancel()
+		return probeUntil(ctx, from, host)
+	}
+	awaitAnswer := func(want string) {
+		t.Helper()
+		r.await(func(*freshetv1.StatusResponse) error {
+			if answer, err := probe(neighbour); !strings.Contains(answer, want) {
+				return fmt.Errorf("a probe in the host's site got %q, %v, and should get %q", answer, err, want)
+			}
+			return nil
+		})
+	}
+	awaitAnswer("waiting for a relay")
+
+	began := r.now()
+	for deadline := time.Now().Add(window.Length + 2*time.Second); time.Now().Before(deadline); {
+		var tries sync.WaitGroup
+		for range 100 {
+			tries.Go(func() { _, _ = probe(job) })
+		}
+		tries.Wait()
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.checkBudget("while a caller kept trying", back, began)
+
+	for range 21 { // enough to be blocked
+		_, _ = probe(neighbour)
+	}
+	for _, relay := range relays {
+		r.must(relay.Start())
+	}
+	awaitAnswer("200 OK")
 }
 
 // The same job runs on an origin node's machine, and tries a relay.

@@ -278,6 +278,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
+- [A new host answered callers of any site until a relay had spoken](bug-new-host-places-no-caller.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
 - [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
 - [A folder that was newer only by its last write lost that write](bug-newer-by-one-publish.md)

@@ -4,7 +4,7 @@
 
 **How it shows.** An export is run in a region, on a machine outside the subnets of the listed nodes, with no `networks` in the file. It takes 18 times the budget.
 
-So is any caller of a host on an empty folder, until a relay has answered: it knows of no site, and lookups that it refused took 2.6 times a budget.
+The same once held for [any caller of a new host](bug-new-host-places-no-caller.md).
 
 **Found by.** The author of the fix for [bug 68](bug-68-uncounted-traffic.md), who listed it as a limit.
 

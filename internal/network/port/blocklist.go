@@ -96,7 +96,7 @@ func (p *Port) keepReleasing(ctx context.Context) {
 			return
 		case now := <-ticker.C:
 			p.blocklist.release(now, func(caller, called netip.Addr) bool {
-				return p.Sites.Place(caller, called) == p.Sites.Own()
+				return !p.Sites.TooEarlyFor(caller, called) && p.Sites.Place(caller, called) == p.Sites.Own()
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package port
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ const (
 	refusalBytes = 400
 )
 
+// errSitesUnknown is from a new host, which has no rows to serve either.
+var errSitesUnknown = errors.New("no relay has yet said where the sites are, and until one has, only callers in this node's subnet are served: see that a relay answers")
+
 // refuseElsewhere turns away a client that is not of this site, since its calls may cross a link outside the budget.
 // Even a TLS handshake takes kilobytes, so the refusal comes first, and is charged to the link.
 func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted *connection, first [3]byte) error {
@@ -52,7 +56,11 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
-	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && sayOtherSite(conn, first) == nil {
+	say := sayOtherSite
+	if errors.Is(reason, errSitesUnknown) {
+		say = p.sayNotYet
+	}
+	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && say(conn, first) == nil {
 		time.Sleep(refusalPatience) // a reset now could overtake the refusal
 	}
 	return reason
@@ -60,7 +68,11 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 
 // place returns why a caller may not be served here, or nil, and the other site that it is in, if that is known.
 func (p *Port) place(conn net.Conn) (site string, reason error) {
-	switch site := p.Sites.Place(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr())); site {
+	caller, called := addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr())
+	if p.Sites.TooEarlyFor(caller, called) {
+		return "", errSitesUnknown
+	}
+	switch site := p.Sites.Place(caller, called); site {
 	case p.Sites.Own():
 		return "", nil
 	case "":
@@ -135,6 +147,25 @@ func sayOtherSite(conn net.Conn, first [3]byte) (err error) {
 	default:
 		_, err = io.WriteString(conn, "HTTP/1.0 403 Forbidden\r\n\r\n"+trust.OtherSiteAdvice+"\n")
 	}
+	return err
+}
+
+// sayNotYet answers a plain HTTP probe. Any other caller is only reset, as by a node that is down:
+// it may well be of this site, and a client that is told otherwise does not come back.
+func (p *Port) sayNotYet(conn net.Conn, first [3]byte) error {
+	if string(first[:]) != "GET" {
+		return errSitesUnknown
+	}
+	const live = "GET /livez"
+	request := make([]byte, len(live))
+	if _, err := io.ReadFull(conn, request); err != nil {
+		return err
+	}
+	status, text := "200 OK", "live"
+	if string(request) != live {
+		status, text = "503 Service Unavailable", fmt.Sprintf("%.240v", cmp.Or(p.Ready(), errSitesUnknown))
+	}
+	_, err := fmt.Fprintf(conn, "HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s\n", status, len(text)+1, text)
 	return err
 }
 

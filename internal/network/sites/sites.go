@@ -46,6 +46,8 @@ type Map struct {
 
 // table has the networks that the configuration gives, and the subnets of the nodes that it lists.
 type table struct {
+	// known says that the map had been Set, if only to no sites.
+	known          bool
 	given, subnets []network
 	// defaults is the subnets of the sites that are given no network.
 	defaults []netip.Prefix
@@ -63,7 +65,6 @@ type network struct {
 // NewMap returns the map of a node in some site. It places no caller until it has been Set and is Run.
 func NewMap(own string) *Map {
 	m := &Map{own: own, changed: make(chan struct{}, 1), lookup: net.DefaultResolver.LookupNetIP}
-	m.sites.Store(new([]Site))
 	m.table.Store(&table{})
 	return m
 }
@@ -95,7 +96,10 @@ func (m *Map) Run(ctx context.Context, refreshed func()) {
 func (m *Map) Resolved() []Site { return m.table.Load().resolved }
 
 func (m *Map) refresh(ctx context.Context) {
-	next := &table{resolved: m.resolve(ctx)}
+	if m.sites.Load() == nil {
+		return
+	}
+	next := &table{known: true, resolved: m.resolve(ctx)}
 	for _, site := range next.resolved {
 		for _, prefix := range site.Networks {
 			next.given = append(next.given, network{prefix, site.Name})
@@ -173,6 +177,15 @@ func (m *Map) Elsewhere(caller, called netip.Addr) string {
 	return ""
 }
 
+// TooEarlyFor reports whether Place would only guess at a caller, since the map has yet to be told of any sites. Ask it before Place.
+func (m *Map) TooEarlyFor(caller, called netip.Addr) bool {
+	return !m.table.Load().known && !isNextTo(caller, called)
+}
+
+func isNextTo(caller, called netip.Addr) bool {
+	return caller.IsLoopback() || subnetOf(called).Contains(caller)
+}
+
 // HasNode reports whether a listed origin node or relay has an address.
 func (m *Map) HasNode(address netip.Addr) bool { return slices.Contains(m.table.Load().nodes, address) }
 
@@ -198,7 +211,7 @@ func (m *Map) Place(caller, called netip.Addr) string {
 		}
 		return given.site
 	}
-	if caller.IsLoopback() || subnetOf(called).Contains(caller) {
+	if isNextTo(caller, called) {
 		return m.own
 	}
 	site := ""

@@ -117,3 +117,17 @@ func TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces(t *testing.T) 
 		t.Errorf("it is placed in %q", got)
 	}
 }
+
+func TestAMapThatHasBeenToldNothingPlacesOnlyItsOwnSubnet(t *testing.T) {
+	m, called := NewMap("europe"), netip.MustParseAddr("10.1.0.9")
+	m.refresh(t.Context())
+	for caller, want := range map[string]bool{"10.1.0.77": false, "127.0.0.1": false, "10.0.0.77": true} {
+		if got := m.TooEarlyFor(netip.MustParseAddr(caller), called); got != want {
+			t.Errorf("that it is too early for %s is %v", caller, got)
+		}
+	}
+	m.Set(nil) // a relay of an earlier release names no sites
+	if m.refresh(t.Context()); m.TooEarlyFor(netip.MustParseAddr("10.0.0.77"), called) {
+		t.Error("it is still too early once a relay has answered")
+	}
+}
