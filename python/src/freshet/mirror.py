@@ -12,6 +12,7 @@ While an update is open only a flush takes one, or a close that no exception has
 a block that leaves any change out raises.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import itertools
@@ -532,10 +533,13 @@ def _left_out(request_to_stop: BaseException | None) -> FreshetError:
 
 
 def _is_request_to_stop(failure: BaseException) -> bool:
-    """sys.exit or Ctrl-C, or the RuntimeError that PyTorch adds if the signal has also ended its workers."""
+    """sys.exit, Ctrl-C or a cancellation, or the RuntimeError that PyTorch adds if a signal has also ended its workers.
+
+    Not all that is no Exception: torch.distributed.checkpoint raises a BaseException for any failure.
+    """
     if isinstance(failure, RuntimeError | _LeftOutError) and failure.__context__:  # as from another mirror's block
         return _is_request_to_stop(failure.__context__)
-    return not isinstance(failure, Exception)
+    return isinstance(failure, SystemExit | KeyboardInterrupt | GeneratorExit | asyncio.CancelledError)
 
 
 def _why_the_program_ends() -> BaseException | None:

@@ -11,6 +11,7 @@ import time
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from torch import nn, optim
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
@@ -837,3 +838,23 @@ def test_a_block_inside_an_update_of_two_towers_ends_neither(publisher, eventual
         optimizers[3].step()
         eventually(lambda: seen.count({1}) == 2)
     assert {0, 1} not in seen
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_distributed_checkpoint_that_fails_half_way_is_not_published(publisher, tmp_path):
+    class LosesAFile(dcp.FileSystemReader):
+        def read_data(self, plan, planner):
+            super().read_data(dcp.LoadPlan(plan.items[:1]), planner)
+            raise FileNotFoundError
+
+    tower, saved = Tower(), Tower()
+    users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
+    load_sevens(saved)
+    dcp.save(saved.state_dict(), checkpoint_id=tmp_path, no_dist=True)
+    mirror, seen = attach(publisher, [], {"tower": tower, "users": users}, every=3600)
+    mirror.flush()
+    users.weight.data += 7
+    with pytest.raises(dcp.CheckpointException), mirror:
+        dcp.load(tower.state_dict(), storage_reader=LosesAFile(tmp_path), no_dist=True)
+    assert {tower.matrix.max().item(), tower.vector.max().item()} == {0, 7}
+    assert seen == [{0}, {0}]
