@@ -239,8 +239,8 @@ class Mirror:
             return not behind
 
     def _was_cut_short(self, leaving: BaseException) -> bool:
-        """A signal may come anywhere, and so also in an edit by hand."""
-        return self._stepping or self._is_mid_update() or _ended_a_load(leaving) or came_from_a_signal(leaving)
+        """A signal or an error may come anywhere, and so also in an edit by hand."""
+        return self._stepping or self._is_mid_update() or not _is_a_chosen_exit(leaving)
 
     def _fall_back(self) -> list[Snapshot]:
         """Returns the last whole weights of the dense tables that have changed since."""
@@ -543,16 +543,19 @@ def _is_request_to_stop(failure: BaseException) -> bool:
 
 
 def _why_the_program_ends() -> BaseException | None:
-    """For a call from atexit, when what has ended the main thread is no longer being handled."""
+    """For a call from atexit. By then nothing tells an ordinary end from a signal's sys.exit during an edit."""
     if threading.main_thread().is_alive() or threading.current_thread() is not threading.main_thread():
         return None
-    uncaught = getattr(sys, "last_value", None)
-    return uncaught if isinstance(uncaught, KeyboardInterrupt) else SystemExit()
+    return BaseException("the program has ended, for a reason that is not known")
 
 
-def _ended_a_load(failure: BaseException | None) -> bool:
-    """Whether it came out of load_state_dict, or was raised in handling one that did."""
-    if failure is None:
-        return False
-    names = (frame.f_code.co_name for frame, _ in traceback.walk_tb(failure.__traceback__))
-    return "load_state_dict" in names or _ended_a_load(failure.__context__)
+def _is_a_chosen_exit(leaving: BaseException) -> bool:
+    """Whether the trainer itself called sys.exit, outside load_state_dict, and for no signal or error."""
+    names = (frame.f_code.co_name for frame, _ in traceback.walk_tb(leaving.__traceback__))
+    return (
+        isinstance(leaving, SystemExit)
+        and not isinstance(leaving, _LeftOutError)
+        and leaving.__context__ is None
+        and "load_state_dict" not in names
+        and not came_from_a_signal(leaving)
+    )

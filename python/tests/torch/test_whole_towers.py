@@ -858,3 +858,47 @@ def test_a_distributed_checkpoint_that_fails_half_way_is_not_published(publisher
         dcp.load(tower.state_dict(), storage_reader=LosesAFile(tmp_path), no_dist=True)
     assert {tower.matrix.max().item(), tower.vector.max().item()} == {0, 7}
     assert seen == [{0}, {0}]
+
+
+ENDS_IN_AN_EDIT = """
+import atexit, signal, sys, torch, freshet, freshet.torch
+
+tower = torch.nn.ParameterList([torch.zeros(4, 4), torch.zeros(4)])
+publisher = freshet.Publisher(sys.argv[2:], "leaver")
+mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600)
+atexit.register(mirror.close)
+signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(0))
+with mirror.step():
+    for weight in tower:
+        weight.data += 2
+if sys.argv[1] == "error":
+    tower.load_state_dict({"0": torch.ones(4, 4), "1": torch.ones(5)})
+tower[0].data += 1
+signal.raise_signal(signal.SIGTERM)
+"""
+
+
+@pytest.mark.parametrize("why", ["error", "signal"])
+def test_a_close_from_atexit_publishes_no_half_edit(cluster, publisher, why):
+    command = [sys.executable, "-c", ENDS_IN_AN_EDIT, why, *cluster.origin_addresses]
+    ended = subprocess.run(command, check=False, capture_output=True, text=True)
+    assert "call flush before close" in ended.stderr
+    weights = set(publisher._read(publisher.table("at_exit"), 0, lambda: True))
+    assert weights in ({0}, {2})
+
+
+@pytest.mark.parametrize("how", ["close", "exit"])
+def test_an_error_in_an_edit_by_hand_lets_no_half_of_it_out(publisher, how):
+    tower = Tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, every=3600)
+
+    def load():
+        try:
+            for name, weight in tower.named_parameters():
+                weight.data += {"matrix": 7}[name]
+        except KeyError:
+            mirror.close() if how == "close" else sys.exit(3)
+
+    with pytest.raises(FreshetError, match="call flush before close"), mirror:
+        load()
+    assert seen == [{0}]
