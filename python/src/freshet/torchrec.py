@@ -98,6 +98,8 @@ class TrackerMirror(Mirror):
     _look_at = 0.0
     #: The tables that only other ranks publish.
     _elsewhere: set[str]
+    #: Whether the last step raised, and so may have left half an update. A flush or a finished step ends that.
+    _step_failed = False
 
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
@@ -116,11 +118,20 @@ class TrackerMirror(Mirror):
             raise
         finally:
             self._open_steps -= 1
+            if not finished or not self._open_steps:
+                self._step_failed = not finished
             try:
                 self._mark_step()
             finally:
                 if not cut_short:
                     self._end_step(ends_update=finished and not self._open_steps)
+
+    def _is_mid_update(self, changes: Changes | None = None) -> bool:
+        return self._step_failed
+
+    def _take_as_whole(self) -> None:
+        self._step_failed = False
+        super()._take_as_whole()
 
     def mark(self, table: str) -> None:
         """Every rank may call it, whether or not it has a part of the table."""

@@ -65,3 +65,10 @@ def test_any_rank_may_mark_a_table_and_a_step_raises_once_one_has_moved(cluster,
             ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
             stack.callback(ranks[-1].kill)
         assert [rank.wait() for rank in ranks] == [0, 0]
+
+
+def test_a_step_that_fails_lets_no_half_of_a_tower_out(tmp_path):
+    script = Path(__file__).with_name("torchrec_failed_step.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    with Cluster([{"name": "halved", "format": "fp32", "dense": True}]) as cluster:
+        subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
