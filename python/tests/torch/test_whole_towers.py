@@ -179,6 +179,16 @@ def test_a_tower_that_fsdp_shards_is_refused(publisher, shard, when):
         mirror.close()
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.usefixtures("process_group")
+@pytest.mark.parametrize("use_orig_params", [False, True])
+def test_a_tower_inside_a_model_that_fsdp_shards_is_refused(publisher, use_orig_params):
+    model = nn.Sequential(nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2)))
+    FullyShardedDataParallel(model, device_id=torch.device("cpu"), use_orig_params=use_orig_params)
+    with pytest.raises(ValueError, match="sharded by FSDP"):
+        attach(publisher, [], {"tower": model[0]})
+
+
 def test_an_optimizer_that_seldom_steps_holds_back_only_the_last_update(publisher):
     tower = Tower()
     often, seldom = split(tower)

@@ -82,6 +82,9 @@ class Layout:
 
     def check(self, what: str) -> None:
         """Refuses a module with state that a row of weights cannot carry."""
+        # Inside an FSDP wrapper, a module has plain tensors that hold only this rank's part, or has none.
+        if any(getattr(part, "_is_fsdp_managed_module", False) for part in self._module.modules()):
+            raise ValueError(f"{what} is sharded by FSDP: have FSDP ignore that module, or give a whole copy of it")
         for name, tensor in self._named.items():
             check_plain(tensor, f"{name} of {what}")
             if tensor.is_complex() or (isinstance(tensor, nn.Parameter) and not tensor.is_floating_point()):
