@@ -17,6 +17,8 @@ A mark now compares the tower with a copy from the last step, and each table is 
 `test_a_mark_that_follows_no_edit_ends_no_update`, `test_a_block_between_an_edit_and_its_mark_hides_no_edit` and `test_an_open_update_holds_back_no_tower_that_is_trained_in_blocks`.
 That in turn let half of a second tower out, if a block held only its first step, as another tester found. Beside an open update, a block now holds a tower's whole update only if it holds its backward pass:
 `test_a_block_inside_an_update_of_two_towers_ends_neither`.
+That froze a tower whose blocks got their gradients from `autograd.grad`, as a tester of the clients found. A step that repeats in the next block now shows that the last one was whole, so hosts are one update behind:
+`test_an_open_update_freezes_no_tower_whose_blocks_have_no_backward_pass`.
 
 **Cost.** A tower that several optimizers train is copied after each step of an update but the last, unless the update is in a block. That has not been timed.
 The first such update still waits for the second, or for a `flush`. A block or mark in an open update copies and compares the tower.

@@ -912,3 +912,17 @@ def test_an_error_in_an_edit_by_hand_lets_no_half_of_it_out(publisher, how):
     with pytest.raises(FreshetError, match="call flush before close"), mirror:
         load()
     assert seen == [{0}]
+
+
+def test_an_open_update_freezes_no_tower_whose_blocks_have_no_backward_pass(publisher, eventually):
+    waiting, trained = Tower(), Tower()
+    optimizers = [*split(waiting), *split(trained)]
+    mirror, seen = attach(publisher, optimizers, {"tower": waiting, "trained": trained}, **QUICKLY)
+    with mirror:
+        backward(waiting)
+        optimizers[0].step()
+        for _ in range(4):
+            with mirror.step():
+                trained.matrix.grad = -torch.ones(4, 4)
+                optimizers[2].step()
+        eventually(lambda: {0, 3} in seen)

@@ -201,8 +201,10 @@ class OptimizerMirror(Mirror):
             for update in self._updates.values():
                 update.before(optimizer)
         elif self._is_only_in_a_block():
-            for update in self._updates.values():
-                update.end_if_repeated(optimizer)
+            for changes, update in self._updates.items():
+                if whole := update.end_if_repeated(optimizer):
+                    with self._changed:
+                        self._set_whole(changes, whole)
         self._begin_step(begins_update=self._begins_update(optimizer))
         if not self._is_inner_step():
             self._stepper, self._call = optimizer, next(_step_calls(), None)

@@ -75,9 +75,13 @@ class SplitUpdate:
         else:
             self._edited, self._unedited = True, self._source.snapshot()
 
-    def end_if_repeated(self, optimizer: Optimizer) -> None:
-        if optimizer in self._steppers:
-            self.end()
+    def end_if_repeated(self, optimizer: Optimizer) -> Snapshot | None:
+        """Returns the module as the update left it, if this ends one whose steps all came before the block."""
+        if optimizer not in self._steppers:
+            return None
+        before = self._before_block
+        self.end()
+        return before
 
     def before(self, optimizer: Optimizer) -> None:
         """Raises ValueError for a step of which it cannot be told which update it belongs to."""
