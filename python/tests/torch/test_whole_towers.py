@@ -926,3 +926,30 @@ def test_an_open_update_freezes_no_tower_whose_blocks_have_no_backward_pass(publ
                 trained.matrix.grad = -torch.ones(4, 4)
                 optimizers[2].step()
         eventually(lambda: {0, 3} in seen)
+
+
+class ThroughACopy(optim.SGD):
+    """It trains a copy of the weight, as for mixed precision, and writes that back."""
+
+    def __init__(self, weight):
+        self.weight, self.copy = weight, weight.detach().clone().requires_grad_()
+        super().__init__([self.copy], lr=1)
+
+    @torch.no_grad()
+    def step(self):
+        self.weight.copy_(self.copy.sub_(self.weight.grad))
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_optimizers_that_train_copies_publish_no_half_update(publisher, eventually, copies):
+    tower = Tower()
+    first, second = ThroughACopy(tower.matrix) if copies == 2 else split(tower)[0], ThroughACopy(tower.vector)
+    mirror, seen = attach(publisher, [first, second], {"tower": tower}, **QUICKLY)
+    with mirror:
+        for _ in range(2):
+            backward(tower)
+            first.step()
+            let_a_round_pass(mirror)
+            second.step()
+        eventually(lambda: seen[-1] == {2})
+    assert all(len(weights) == 1 for weights in seen)

@@ -166,7 +166,9 @@ class OptimizerMirror(Mirror):
                     raise TypeError(f"got a {type(optimizer).__name__} among the optimizers: give only optimizers")
             for changes, module in dense.items():
                 mirrored = [embedding for embedding, _ in embeddings]
-                self._updates[changes] = SplitUpdate(changes, module, mirrored, optimizers, self._note_gradient)
+                self._updates[changes] = SplitUpdate(
+                    changes, module, mirrored, modules, optimizers, self._note_gradient
+                )
                 self._hooks.callback(self._updates[changes].close)
             # A wrapper may take hooks and never call them, and the optimizer inside it is not listed.
             _hook_all_optimizers()

@@ -27,11 +27,13 @@ class SplitUpdate:
         changes: Changes,
         module: nn.Module,
         mirrored: Collection[nn.Module],
+        followed: Collection[nn.Module],
         listed: Sequence[Optimizer],
         on_gradient: Callable[["SplitUpdate", torch.Tensor], None],
     ) -> None:
         self._table, self._source = changes.table.name, cast(DenseSource, changes.source)
         self._module, self._mirrored, self._listed = module, mirrored, listed
+        self._followed = followed  # the modules of all the mirror's tables
         self._on_gradient = on_gradient
         self._optimizers = weakref.WeakSet(listed)  # and those that have been seen to step
         self._replaced: weakref.WeakSet[Optimizer] = weakref.WeakSet()  # those of them that no update waits for
@@ -45,7 +47,7 @@ class SplitUpdate:
         self._saw_backward = False  # since the last update that was complete
         #: Whether the module has had a backward pass since the last block began.
         self.backward_in_block = False
-        if sum(map(bool, self._parts().values())) > 1:
+        if sum(map(bool, self._possible_parts().values())) > 1:
             self._watch()
 
     def close(self) -> None:
@@ -88,21 +90,21 @@ class SplitUpdate:
         self._meet(optimizer)
         if len(self._optimizers) < 2:
             return
+        self.end_if_repeated(optimizer)
         parts = self._parts()
         if not parts[optimizer] or self._would_be_over(parts, [optimizer], parts[optimizer]):
             return
         self._watch()
         if torch._C._current_graph_task_id() != -1:
             raise self._refusal("inside the backward pass")
-        self.end_if_repeated(optimizer)
         listed_later = self._listed[self._listed.index(optimizer) + 1 :] if optimizer in self._listed else []
-        if not self._saw_backward and any(earlier in listed_later for earlier in self._steppers):
+        if not self._saw_backward and any(earlier in listed_later and parts[earlier] for earlier in self._steppers):
             raise self._refusal("with no backward pass, and not in the order in which they are listed")
 
     def after(self, optimizer: Optimizer) -> None:
         """It is called for a step inside another too."""
         self._meet(optimizer)
-        if len(self._optimizers) < 2 or not (parts := self._parts())[optimizer]:
+        if len(self._optimizers) < 2 or not (parts := self._possible_parts())[optimizer]:
             return
         self._edited, self._before_block = False, None
         self._steppers.append(optimizer)
@@ -140,6 +142,16 @@ class SplitUpdate:
             optimizer: ours.intersection(weight for group in optimizer.param_groups for weight in group["params"])
             for optimizer in self._optimizers
         }
+
+    def _possible_parts(self) -> dict[Optimizer, set[torch.Tensor]]:
+        """Parameters that no optimizer has may be trained through copies, by any listed one with tensors of its own."""
+        parts = self._parts()
+        if unclaimed := set(self._trained()).difference(*parts.values()):
+            known = {weight for module in self._followed for weight in module.parameters()}
+            for optimizer in self._listed:
+                if any(weight not in known for group in optimizer.param_groups for weight in group["params"]):
+                    parts[optimizer] |= unclaimed
+        return parts
 
     def _trained(self) -> list[torch.Tensor]:
         return [each for each in Layout(self._module, self._mirrored).tensors if each.requires_grad and each.is_leaf]
