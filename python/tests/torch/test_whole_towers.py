@@ -13,6 +13,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from torch import nn, optim
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import freshet.mirror
@@ -20,6 +21,7 @@ import freshet.torch
 from freshet import FreshetError
 from freshet.interrupts import in_signal_handler
 from freshet.local import Cluster
+from freshet.torch.layout import Layout
 
 QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
@@ -953,3 +955,8 @@ def test_optimizers_that_train_copies_publish_no_half_update(publisher, eventual
             second.step()
         eventually(lambda: seen[-1] == {2})
     assert all(len(weights) == 1 for weights in seen)
+
+
+def test_a_ranker_need_not_checkpoint_activations_as_its_trainer_does():
+    trainer, ranker = nn.Sequential(checkpoint_wrapper(Tower()), Tower()), nn.Sequential(Tower(), Tower())
+    assert Layout(trainer).digest == Layout(ranker).digest

@@ -36,8 +36,9 @@ _FEWEST_SEALS, _MOST_SEALS = 16, 1024
 #: The only writer of lists. Each change opens it before it reads the list, which fences any other change that began
 #: with an older list.
 _WRITER = "freshet-layouts"
-#: What torch.compile and DistributedDataParallel add to names. A ranker need not be wrapped as its trainer is.
-_WRAPPERS = ("_orig_mod", "module")
+#: What torch.compile, DistributedDataParallel and checkpoint_wrapper add to names. A ranker need not be wrapped as its
+#: trainer is.
+_WRAPPERS = ("_orig_mod", "module", "_checkpoint_wrapped_module")
 
 
 class Layout:
