@@ -22,6 +22,7 @@ from freshet import FreshetError
 from freshet.interrupts import in_signal_handler
 from freshet.local import Cluster
 from freshet.torch.layout import Layout
+from freshet.torch.updates import SplitUpdate
 
 QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
@@ -960,3 +961,18 @@ def test_optimizers_that_train_copies_publish_no_half_update(publisher, eventual
 def test_a_ranker_need_not_checkpoint_activations_as_its_trainer_does():
     trainer, ranker = nn.Sequential(checkpoint_wrapper(Tower()), Tower()), nn.Sequential(Tower(), Tower())
     assert Layout(trainer).digest == Layout(ranker).digest
+
+
+def test_ctrl_c_just_after_the_first_of_two_steps_publishes_no_half_update(publisher, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    tower = Tower()
+    optimizers = split(tower)
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=3600)
+    backward(tower)
+    monkeypatch.setattr(SplitUpdate, "after", interrupt)
+    with pytest.raises(KeyboardInterrupt) as raised, mirror:
+        optimizers[0].step()
+    assert seen == [{0}]
+    assert isinstance(raised.value, FreshetError)

@@ -218,6 +218,7 @@ class OptimizerMirror(Mirror):
     @_untraced
     def _after(self, optimizer: Optimizer, *_: object) -> None:
         """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
+        noted = False  # Ctrl-C may come before that. The step then lasts, like one that raises.
         try:
             goes_on = optimizer is self._stepper and self._is_inner_step()  # It has called its base class's step.
             # A block that began an update holds all of it. Beside an open one, only a backward pass shows that.
@@ -240,10 +241,11 @@ class OptimizerMirror(Mirror):
                     changes.mark(gradient._indices()[0].cpu().numpy())
                 else:
                     changes.suspect_all()
+            noted = True
         finally:
             if not self._is_inner_step():
                 self._stepper = self._call = None
-                if not self._open_steps:
+                if noted and not self._open_steps:
                     self._end_step(ends_update=True)
 
     def _is_inner_step(self) -> bool:
