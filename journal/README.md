@@ -219,7 +219,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A refused caller that kept trying put a link over its budget](bug-callers-in-no-budget.md)
 - [A catalog overwrote one that its author had not seen](bug-catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](bug-checkpoint-of-a-damaged-log.md)
+- [`load_dense` refused a tower that was trained with `checkpoint_wrapper`](bug-checkpointed-activations.md)
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
+- [`close` from `atexit`, or after an error, published a half-loaded tower](bug-close-after-an-error-in-an-edit.md)
 - [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
 - [Rows with chosen ids are one long step for digests](bug-crowded-range-is-one-step.md) (open)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
@@ -234,6 +236,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lookup dropped a healthy host's rows while it waited for a paused one](bug-expired-rows-not-asked-again.md)
 - [A salvage that had merged an export overwrote newer rows](bug-export-in-a-salvage-overwrites.md)
 - [An export of a restored origin made a salvage drop the regions' last copies](bug-export-of-a-restored-origin.md)
+- [A distributed checkpoint that failed to load had half a tower published](bug-failed-distributed-checkpoint.md)
+- [After a TorchRec step had failed, half an update of the tower was published](bug-failed-torchrec-step.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
@@ -290,6 +294,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
+- [Two optimizers that train copies of the weights let half an update out](bug-optimizers-that-train-copies.md)
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
@@ -324,6 +329,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
+- [One Ctrl-C in a loop with two optimizers published half an update](bug-signal-in-the-mirrors-hook.md)
 - [One signal published half a tower, or dropped a trainer's last steps](bug-signals-while-leaving.md)
 - [A host saved only the partitions whose relays had come back](bug-silent-partitions-unsaved.md)
 - [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](bug-small-moves-and-cached-weights.md)
@@ -333,6 +339,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
 - [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)
+- [One rank's shard of a tower was published for the whole](bug-tower-inside-fsdp.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](bug-tower-waits-for-a-flush.md)
 - [A mirror or an import can succeed and leave a tower without a seal](bug-towers-left-without-a-seal.md) (open)
