@@ -3490,7 +3490,9 @@ type Backlog struct {
 	// The feed had seen every change above this version.
 	TrackedFrom uint64 `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
 	// As feed.SaveBacklog packs them.
-	Entries       []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	// A message that has this has nothing else. An earlier release passes over it, as it names no region.
+	Past          *Past `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3544,6 +3546,76 @@ func (x *Backlog) GetEntries() []byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Backlog) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+// Past is part of what overrides have hidden in an origin's rows; see exporter/past.go.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Each row's key and the version that it was written at, in 8 bytes each.
+	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The version of the newest tombstone that has been dropped. Only the message that names no table has it.
+	Swept         uint64 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_wire_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Past) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Past) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Past) GetSwept() uint64 {
+	if x != nil {
+		return x.Swept
+	}
+	return 0
 }
 
 var File_wire_proto protoreflect.FileDescriptor
@@ -3834,11 +3906,16 @@ const file_wire_proto_rawDesc = "" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"d\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"\x8c\x01\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\fR\aentriesJ\x04\b\x03\x10\x04B3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
+	"\aentries\x18\x04 \x01(\fR\aentries\x12&\n" +
+	"\x04past\x18\x05 \x01(\v2\x12.freshet.wire.PastR\x04pastJ\x04\b\x03\x10\x04\"F\n" +
+	"\x04Past\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x14\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05sweptB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -3853,7 +3930,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -3898,8 +3975,9 @@ var file_wire_proto_goTypes = []any{
 	(*Note)(nil),          // 40: freshet.wire.Note
 	(*Delivery)(nil),      // 41: freshet.wire.Delivery
 	(*Backlog)(nil),       // 42: freshet.wire.Backlog
-	nil,                   // 43: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 44: freshet.wire.Sublease.PartsEntry
+	(*Past)(nil),          // 43: freshet.wire.Past
+	nil,                   // 44: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 45: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	10, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -3913,8 +3991,8 @@ var file_wire_proto_depIdxs = []int32{
 	0,  // 8: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	2,  // 9: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
 	2,  // 10: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	43, // 11: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	44, // 12: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	44, // 11: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	45, // 12: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	8,  // 13: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	12, // 14: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	13, // 15: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
@@ -3949,11 +4027,12 @@ var file_wire_proto_depIdxs = []int32{
 	2,  // 44: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
 	39, // 45: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
 	41, // 46: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	43, // 47: freshet.wire.Backlog.past:type_name -> freshet.wire.Past
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3990,7 +4069,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,13 +58,10 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	for version.Era() <= era {
 		version = version.NextEra(wall)
 	}
+	changed := l.changes.afterOverride(version, l.history.Restamped, flags&rewritesRows != 0)
 	l.keepHistory(history.History{Terms: l.history.Terms, Restamped: version}, l.nextTerm)
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
-	}
-	changed := l.changes.afterOverride()
-	if flags&rewritesRows != 0 {
-		changed.Rewritten = version
 	}
 	l.setChanges(changed)
 	l.written.begin(changed.Written)

@@ -70,7 +70,7 @@ var errOvertaken = fmt.Errorf("rows were published after the salvaged ones were 
 const maxRescueSpans = 256
 
 // changes is what a group remembers of its writes, beyond the versions in its rows.
-// It is a value: Rescues is replaced, and never edited.
+// It is a value: its slices are replaced, and never edited.
 type changes struct {
 	// Written is the last version that wrote or deleted a row, and Deleted the last that deleted one.
 	Written, Deleted row.Version
@@ -84,7 +84,12 @@ type changes struct {
 	Imported, Fenced row.Version `json:",omitempty"`
 	// FencedBeforeOverride is what Fenced was at the last override.
 	FencedBeforeOverride row.Version `json:",omitempty"`
+	// Overrides is the last overrides in order, with none left out. Since the first, every row that was published has taken a version.
+	Overrides []pastOverride `json:",omitempty"`
 }
+
+// pastOverride is an override's version, and what changes.Written was then.
+type pastOverride struct{ Version, Written row.Version }
 
 // ImportMark is a writer that never publishes. An import of anything but a salvage opens it in every group before it compares.
 const ImportMark = "freshet-import-began"
@@ -132,9 +137,34 @@ func (c changes) afterDelete(version row.Version) changes {
 	return c
 }
 
-func (c changes) afterOverride() changes {
+// afterOverride takes the versions of the override and of the one before it, and whether it has the flag rewritesRows.
+func (c changes) afterOverride(version, previous row.Version, rewrites bool) changes {
+	if len(c.Overrides) == 0 && previous != 0 && c.Rewritten == previous {
+		c.Overrides = []pastOverride{{previous, c.WrittenBeforeOverride}} // an earlier release applied it
+	}
+	if rewrites {
+		c.Rewritten, c.Overrides = version, slices.Concat(c.Overrides, []pastOverride{{version, c.Written}})
+	} else {
+		c.Overrides = nil
+	}
 	c.WrittenBeforeOverride, c.DeletedBeforeOverride, c.FencedBeforeOverride = c.Written, c.Deleted, c.Fenced
 	return c
+}
+
+// beneathOverrides is touched.narrow for a row that has a value. It goes by the version that the store has kept beneath
+// those that overrides gave it. That is an override's own if the row was loaded from an image that had no other.
+func (c changes) beneathOverrides(table *rowset.Table, key row.Key, atMost row.Version) (version row.Version, exact bool) {
+	slot, present := table.Find(key)
+	if !present || len(c.Overrides) == 0 {
+		return atMost, false
+	}
+	written := table.Written(slot)
+	for i, override := range c.Overrides {
+		if written == override.Version || i == 0 && written < override.Version {
+			return min(atMost, override.Written), false
+		}
+	}
+	return written, true
 }
 
 func (c changes) cameFromRescue(version row.Version) bool {
@@ -214,12 +244,19 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, fork row.Version) Judgement {
 	c := l.currentChanges()
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
+	// outdatesTail says that the salvaged row is newer than a change, even one after the fork.
+	outdatesTail := func(changed row.Version) bool {
+		return changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork)
+	}
 	if !exact && changed > fork {
 		record := &l.written
 		if value == nil {
 			record = &l.deleted
 		}
 		changed, exact = record.narrow(table, salvaged.Key, changed)
+		if value != nil && !exact && changed > fork && !outdatesTail(changed) {
+			changed, exact = c.beneathOverrides(rows.Existing(table), salvaged.Key, changed)
+		}
 		exact = exact && !c.cameFromRescue(changed)
 	}
 	if version := alone.last[salvaged.Key]; value != nil && version > changed {
@@ -235,7 +272,7 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 		judgement.Verdict = Superseded // the group has that delete, so its row is the later
 	case value != nil && (exact || c.cameFromRescue(changed)) && changed <= fork && fork < min(salvaged.Version, alone.forgotten):
 		// A publish onto a restored origin may have given the row the bytes that it had.
-	case changed <= fork && changed < salvaged.Version, changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork):
+	case changed <= fork && changed < salvaged.Version, outdatesTail(changed):
 		judgement.Verdict, judgement.ChangedSinceFork = Lost, changed > fork
 	case salvaged.Version <= fork, exact && isLater(changed, salvaged.Version):
 		judgement.Verdict = Superseded
@@ -286,6 +323,7 @@ func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) 
 	if rows.Horizon == rows.Restamped {
 		forgotten = min(rows.Horizon, c.DeletedBeforeOverride)
 	}
+	forgotten = min(forgotten, rows.Swept)
 	if table == nil {
 		return nil, forgotten, false
 	}

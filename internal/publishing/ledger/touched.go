@@ -3,6 +3,8 @@ package ledger
 // What an override went on without may come back long afterwards, and must not undo what was published since. Rows show that by
 // their versions, but only until their tombstones are dropped, or another override stamps them all again. So from an override
 // on, a group also remembers when it last wrote each row, and when it last deleted each.
+//
+// These records are small. Once one is full, what the copies themselves have kept takes over; see exporter/past.go.
 
 import (
 	"cmp"
@@ -15,7 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// maxTouched is how many rows a group remembers of each kind. Past that it forgets them all, which only puts rows in doubt.
+// maxTouched is how many rows a group remembers of each kind. Past that it forgets them all, which at worst puts rows in doubt.
 const maxTouched = 1 << 19
 
 // touched is when rows were last changed in one way. It decides nothing that is replicated, and is safe for concurrent use.

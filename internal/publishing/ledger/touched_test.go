@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // overridden is a group that had rows 1 and 2 at the fork, and has been overridden. The lost history went on to change rows 1 to 4.
@@ -101,14 +100,12 @@ func TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote(t *testing.T) {
 	o.change(1, 2)
 	o.writeMany()
 	o.override()
+	o.loadRowsOfAnEarlierRelease()
 	o.expectVerdicts(Doubtful, Doubtful)
 }
 
-// Both rows are in doubt, so `--doubtful take` undoes a publish, and `keep` leaves a lost one out.
+// If both rows were in doubt, `--doubtful take` would undo a publish, and `keep` would leave a lost one out.
 func TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten(t *testing.T) {
-	if knownbug.StillFails(t, "row 1: got verdict 3") {
-		return
-	}
 	o := newOverridden(t)
 	o.change(1, 2)
 	o.writeMany()
