@@ -54,6 +54,8 @@ type summary struct {
 	Forgotten []Forgotten     `json:",omitempty"`
 	// Written and Deleted are nil unless those records are being kept.
 	Written, Deleted *touchedRecord `json:",omitempty"`
+	// OlderRescues came before those in Rescued.
+	OlderRescues []rescueSources `json:",omitempty"`
 }
 
 func (s *summary) lineageSum() history.Sum {
@@ -66,7 +68,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
 	frozen.Rescued, frozen.Written, frozen.Deleted = l.rescued.save(), l.written.save(), l.deleted.save()
-	frozen.Forgotten = l.forgotten.save()
+	frozen.Forgotten, frozen.OlderRescues = l.forgotten.save(), l.rescued.saveOlder()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -122,7 +124,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setVersion(saved.Version)
 	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
 	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
-	l.rescued.load(saved.Rescued)
+	l.rescued.load(saved.Rescued, saved.OlderRescues)
 	l.forgotten.load(saved.Forgotten)
 	l.written.load(saved.Written)
 	l.deleted.load(saved.Deleted)

@@ -128,7 +128,7 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.missedEntry.Store(false)
 	l.setChanges(changes{})
 	l.leftAlone.load(leftAloneRecord{})
-	l.rescued.load(nil)
+	l.rescued.load(nil, nil)
 	l.forgotten.load(nil)
 	l.written.load(nil)
 	l.deleted.load(nil)

@@ -215,7 +215,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			forks[i] = history.LastShared(from, rows.History.At(rows.Frontier))
 			gone[i] = l.forgotten.outlived(table, l.partition(i), from)
 		}
-		judgements[n] = l.judge(rows, table, alone, earlier, r, forks[i])
+		judgements[n] = l.judge(rows, table, alone, earlier, r, from, forks[i])
 		judgements[n].Verdict = gone[i].weigh(r, judgements[n])
 		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
 			// An import leaves no trace in the rows that it found right, or rightly absent.
@@ -241,7 +241,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 	return judgements, true
 }
 
-func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, fork row.Version) Judgement {
+func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earlier func() map[row.Key]earlierRescue, salvaged row.Row, from history.Position, fork row.Version) Judgement {
 	c := l.currentChanges()
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
 	// outdatesTail says that the salvaged row is newer than a change, even one after the fork.
@@ -282,8 +282,9 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 	}
 	// An earlier rescue may have brought the row back from the same history. Unless it has changed since, the newer of the two stands.
 	rescue := earlier()[salvaged.Key]
-	unchanged := rescue.at == changed && (value == nil || alone.forgotten < changed)
-	switch newer := unchanged && salvaged.Version > rescue.source; {
+	newer := rescue.at == changed && salvaged.Version > rescue.source ||
+		l.rescued.outdates(salvaged.Version, from, changed) && isWrittenAt(rows.Existing(table), salvaged.Key, changed)
+	switch newer = newer && (value == nil || alone.forgotten < changed); {
 	case judgement.Verdict == Same:
 		judgement.ChangedBack = judgement.ChangedBack || newer
 	case newer:
@@ -292,6 +293,15 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 		judgement.Verdict = Superseded
 	}
 	return judgement
+}
+
+// isWrittenAt reports whether a row, or its tombstone, is still the one that a version wrote. The table may be nil.
+func isWrittenAt(table *rowset.Table, key row.Key, version row.Version) bool {
+	if table == nil {
+		return false
+	}
+	slot, present := table.Find(key)
+	return present && table.Written(slot) == version
 }
 
 // isLater compares versions of two histories. An override raises those of one, though the other may go on acknowledging.

@@ -2,8 +2,10 @@ package ledger
 
 // A rescue gives a row a new version, which says when it came back and not how new it is. So the group also remembers
 // the version that each rescued row had in the lost history. Another copy of that history is judged against those.
+// Of older rescues it remembers only how far each one's copy had got, which still shows that a row from beyond there is newer.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"slices"
@@ -19,6 +21,8 @@ const kindSources = 42
 const (
 	// maxRescued is about how many rescued rows a group remembers. Forgetting one only puts it in doubt.
 	maxRescued = 1 << 20
+	// maxOlder bounds the rescues whose rows are forgotten, by their size. It is some tens of thousands of them.
+	maxOlder = 1 << 20
 	// maxSourceTerms is how many of the lost history's last terms are kept with each rescue.
 	maxSourceTerms = 64
 	// sourceBytes holds a key and a version.
@@ -55,6 +59,9 @@ type rescued struct {
 	// recent is in order. Only the last may have no Version.
 	recent []rescueSources
 	size   int
+	// older is in order too. Each has a Version and no Rows, and all of those were at or below its From.Highest.
+	older     []rescueSources
+	olderSize int
 }
 
 // announce applies a SourcesEntry.
@@ -71,9 +78,38 @@ func (r *rescued) announce(body []byte) error {
 	r.size, r.recent = r.size+sources.size(), append(r.recent, sources)
 	for r.size > maxRescued && len(r.recent) > 1 {
 		r.size -= r.recent[0].size()
+		r.keepOlder(r.recent[0])
 		r.recent[0], r.recent = rescueSources{}, r.recent[1:]
 	}
 	return nil
+}
+
+// keepOlder passes over a rescue that had an export's rows, of which its position says nothing.
+func (r *rescued) keepOlder(sources rescueSources) {
+	for packed := range slices.Chunk(sources.Rows, sourceBytes) {
+		if row.Version(binary.LittleEndian.Uint64(packed[8:])) > sources.From.Highest {
+			return
+		}
+	}
+	sources.Rows = nil
+	r.olderSize, r.older = r.olderSize+sources.size(), append(r.older, sources)
+	for r.olderSize > maxOlder {
+		r.olderSize -= r.older[0].size()
+		r.older[0], r.older = rescueSources{}, r.older[1:]
+	}
+}
+
+// outdates reports whether a salvaged version is known to be newer than every row of the older rescue that was given a version.
+func (r *rescued) outdates(salvaged row.Version, from history.Position, rescue row.Version) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i, found := slices.BinarySearchFunc(r.older, rescue, func(s rescueSources, version row.Version) int { return cmp.Compare(s.Version, version) })
+	if !found {
+		return false
+	}
+	// As in of, that copy must lie on the way to the salvaged row, with no override between.
+	had := r.older[i].From
+	return had.Highest < salvaged && salvaged <= from.Highest && had.Highest.Era() == salvaged.Era() && had.Highest <= history.LastShared(from, had)
 }
 
 // note follows a publish that has taken effect.
@@ -94,9 +130,19 @@ func (r *rescued) save() []rescueSources {
 	return slices.Clone(r.recent)
 }
 
-func (r *rescued) load(saved []rescueSources) {
+func (r *rescued) saveOlder() []rescueSources {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return slices.Clone(r.older)
+}
+
+func (r *rescued) load(saved, older []rescueSources) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.older, r.olderSize = nil, 0
+	for _, sources := range older {
+		r.keepOlder(sources)
+	}
 	r.recent, r.size = saved, 0
 	for _, sources := range saved {
 		r.size += sources.size()

@@ -41,6 +41,14 @@ func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
 	announce := func(f fixture) {
 		f.mustApply(SourcesEntry(f.version, table, []row.Row{{Key: table.Key(id), Version: source}}, lost.At(source)), nil)
 	}
+	announceExported := func(f fixture) {
+		f.mustApply(SourcesEntry(f.version, table, []row.Row{{Key: table.Key(id), Version: newer + 1}}, lost.At(source)), nil)
+	}
+	takeAnother := func(f fixture) {
+		entry, err := changeOfRow(later, id+1, rescuedValue)
+		f.mustApply(AsRescue(entry, f.version), err)
+	}
+	overrideAtOnce := func(f fixture) { f.mustApply(OverrideEntry(later, 8, 0), nil) }
 	publish := func(value byte) func(fixture) {
 		return func(f fixture) {
 			entry, err := changeOfRow(later, id, value)
@@ -66,6 +74,10 @@ func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
 	}
 	forget := func(f fixture) {
 		f.mustApply(SourcesEntry(f.version, table, make([]row.Row, maxRescued), lost.At(source)), nil)
+	}
+	crowdOut := func(f fixture) { // as forget, but quick
+		f.rescued.size += maxRescued
+		f.mustApply(SourcesEntry(f.version, table, nil, lost.At(source)), nil)
 	}
 	override := func(f fixture) {
 		f.mustApply(changeOfRow(later, id+1, 1))
@@ -99,7 +111,15 @@ func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
 		"older, of another history":        {steps{announce, take}, another.At(older), 9, Doubtful, false},
 		"raised by a lost override":        {steps{announce, take}, lost.Begin(history.Term{ID: 9, After: source}).At(source.NextEra(later)), 9, Doubtful, false},
 		"the announced rescue was not run": {steps{announce, open(Stamp{}), take}, lost.At(older), 9, Doubtful, false},
-		"too many were rescued since":      {steps{announce, take, forget}, lost.At(newer), 9, Doubtful, false},
+		"too many were rescued since":      {steps{announce, take, forget, reload}, lost.At(newer), 9, Lost, false},
+		"too many, and older":              {steps{announce, take, crowdOut}, lost.At(older), 9, Doubtful, false},
+		"too many, and of another history": {steps{announce, take, crowdOut}, another.At(newer), 9, Doubtful, false},
+		"too many, and a lost override":    {steps{announce, take, crowdOut}, lost.Begin(history.Term{ID: 9, After: source}).At(source.NextEra(later)), 9, Doubtful, false},
+		"too many, and written since":      {steps{announce, take, write(7), crowdOut}, lost.At(newer), 9, Superseded, false},
+		"too many, and its own bytes":      {steps{announce, take, write(rescuedValue), crowdOut}, lost.At(newer), 9, Superseded, false},
+		"too many, and another override":   {steps{announce, take, crowdOut, override, fixture.fillRecords, reload}, lost.At(newer), 9, Lost, false},
+		"too many, after an export's row":  {steps{announceExported, take, crowdOut}, lost.At(newer), 9, Doubtful, false},
+		"too many, but of another row":     {steps{write(7), announce, takeAnother, crowdOut, overrideAtOnce, fixture.fillRecords, fixture.loadRowsOfAnEarlierRelease}, lost.At(newer), 9, Doubtful, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
