@@ -1,6 +1,8 @@
 # A late salvage can undo what was published after an override, or leave lost rows out
 
-**Open.** It is fixed for a group that has written at most 524,288 different rows since the override, deleted at most as many, and rescued at most a million. Past that, rows are in doubt, and neither choice may be right for all of them.
+**Open.** It is fixed for writes, however many. It is left for deletes: once a group has deleted over 524,288 rows since the override, and a partition over a sixteenth of its own,
+the salvaged rows which that partition lacks are in doubt. `--doubtful take` then brings deleted rows back, and `keep` leaves out rows that only the lost history had added.
+It is also left after a rescue of over a million rows from an origin disk whose log ended in entries that a later salvage's history lacks. That case has no test of its own.
 
 **How it showed.** A region was cut off through a restore, an override and the other region's salvage. The trainer went on. When the region returned, the guide said to import its rows with `--doubtful take`.
 
@@ -12,12 +14,33 @@
 
 **Cause.** Only a row's version said that it had changed since the fork. A dropped tombstone has none, and an override gives all rows the same. The third is the [second salvage](bug-second-salvage.md).
 
-**Fix.** From an override on, a group remembers when it last wrote each row, and when it last deleted each ([`ledger/touched.go`](../internal/publishing/ledger/touched.go)). None of those rows is in doubt any more, and the guide names no choice in advance.
+**The first fix** had a group remember, from an override on, when it last wrote each row and when it last deleted each ([`ledger/touched.go`](../internal/publishing/ledger/touched.go)). The guide names no choice in advance any more.
+But each record holds half a million rows, which a real model passes in seconds. With 1.8 million rows written between two overrides, `take` still put 30 of 100 rows back to older values.
 
-**Tests.** `TestADeleteAfterAnOverrideOutlastsItsTombstone`, `TestLaterOverridesHideNoChangeSinceTheFirst`, `TestADropAfterAnOverrideLetsNoRowBack`, `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote`.
-The tester's cases were run again on real clusters, and every row was right. `TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten` is expected to fail.
+**The second fix** needs no record of rows ([`exporter/past.go`](../internal/feeding/exporter/past.go)).
 
-**Cost.** After an override, and until a record is full and is dropped: an entry in a map for each row that changes, and up to 11 MB in the group's image for each of the two records. Each checkpoint copies them. The time was not measured.
-An earlier release ignores them, and a group that it has overridden has none.
+1. An override never did visit the rows: the store raises their versions as they are read. Only a saved image lost the versions beneath. It now carries them, and a rescue goes by those.
+   An image that is saved while an override is applied leaves that override to the log.
+2. After an override, the origin keeps a partition's tombstones until they take a sixteenth as much memory as its rows. It also remembers the newest that it has really dropped, which a second override used to hide.
+3. Of a rescue whose rows it has forgotten, a group still remembers how far the copy had got ([`ledger/rescued.go`](../internal/publishing/ledger/rescued.go)). A row from beyond there is taken.
+   So after an origin disk, which had every change up to there, `keep` is right for the rest, unless its log ended in entries that the later copy's history lacks. After a region, salvage its folders together with the later ones.
 
-**What is left to try.** The records are in the image's summary, and so are bounded. Without a bound, the store would have to keep each row's earlier version through an override, and the origin its tombstones until the operator says that nothing will come back.
+The small records stay, for a small model that deletes most of its rows, and for the folders of the release before.
+
+**Tests.** For the first, `TestADeleteAfterAnOverrideOutlastsItsTombstone`, `TestLaterOverridesHideNoChangeSinceTheFirst`, `TestADropAfterAnOverrideLetsNoRowBack` and `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote`.
+For the second, `TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten`, `TestImagesThatAreSavedAmidOverridesHideNoChange`, `TestAfterAnOverrideTheOriginKeepsTombstonesThatTakeLittleRoom`,
+`TestATombstoneThatIsDroppedAfterASecondOverrideLetsNoRowBack`, `TestAnOverrideThatAnEarlierReleaseAppliedCountsAsTheFirst`, and the cases "too many" of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost`.
+The case of 1.8 million rows was run again on real processes, from checkpoints, and all 100 rows were right. The releases 294155b and a173961 then started on those folders. Parts 2 and 3 were tested at that size on no real cluster.
+`TestADeleteOutlastsItsTombstoneHoweverManyRowsWereDeleted` is expected to fail.
+
+**Cost.**
+
+- After an override, and until a record is full and is dropped: an entry in a map for each row that changes, and up to 11 MB in the group's image for each of the two records.
+- After an override, an origin node takes up to a sixteenth more memory for its rows, for as long as they have seen so few deletes. A new relay's first load has those tombstones too.
+- After a second override, or one that skips an era, each checkpoint scans the rows twice, and has 16 bytes more for each row not written since. For two million rows of 4 bytes, the worst case,
+  an image grew from 48 to 80 MB, its saving from 0.2 to 0.4 s, and its loading from 0.9 to 1.1 s.
+- After a rescue of over a million rows, a group's image has up to about 20 MB more.
+- An earlier release passes over all of this, and saves none of it. What a member has loaded from such an image may be in doubt as before.
+
+**What is left.** To tell a row that it has deleted from one that it never had, the origin must keep something for each deleted key, and ids may churn for ever. So no bounded memory is right for every case.
+It could keep every tombstone until the operator says that nothing will come back, and refuse deletes when memory is full. That needs a new command, and stops a trainer for the sake of a region that may never return. It was not built.

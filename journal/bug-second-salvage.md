@@ -15,7 +15,7 @@ The same went for an origin disk that returned after the regions' salvage.
 **Cost.** One more log entry for each 512 KiB of salvaged rows, for which the group's publishes wait too. A group keeps 16 bytes for each of its last million rescued rows, in memory and in its image, which so grows by up to 22 MB.
 An earlier release skips the entry, and the new part of the image.
 
-**Left.** A row is in doubt as before if over a million of its group's were rescued after it, if an earlier release rescued it, or if only one of the two salvages had followed some override.
-The import then fails, and says to salvage all the folders together. So the guide still says to keep them while a region may come back. A returning disk leaves no folder to keep, which is part of [an open bug](bug-late-salvage.md).
+**Left.** A row is in doubt as before if over a million of its group's were rescued after it and the second salvage's is not [from beyond the first](bug-late-salvage.md), if an earlier release rescued it, or if only one of the two salvages had followed some override.
+The import then fails, and says to salvage all the folders together. So the guide still says to keep them while a region may come back. A returning disk leaves no folder to keep, but it had every change up to its last, so `keep` is [mostly](bug-late-salvage.md) right for the rows that it leaves in doubt.
 
 **Not built.** `salvage` could merge an earlier salvage. But an operator who has deleted the folders has usually deleted that too, and a returning disk is merged with no operator at all.

@@ -299,3 +299,8 @@ Their surroundings are easier: they no longer have to pass beside other clusters
 
 With `member-follows-another-history` planted, `TestRestoresAndOverrides` failed on eight seeds, but had not ended after six minutes. A test that does not end is no catch.
 The mutant plants what it did, and now names `TestALogIsJudgedByTheIDsOfItsTerms`, which draws nothing and fails in six of its nine cases.
+
+## Two doubts that a late salvage no longer has
+
+`TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote` took the very steps of the test of [that bug](bug-late-salvage.md), and asserted its wrong outcome. It now loads an earlier release's image first, so that the group has really forgotten, and asserts what it did.
+The case "too many were rescued since" of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost` wanted the newer row to be in doubt, and now wants it taken. New cases hold an older row, another history's and an export's to the doubt.
