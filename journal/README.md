@@ -223,7 +223,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
 - [`close` from `atexit`, or after an error, published a half-loaded tower](bug-close-after-an-error-in-an-edit.md)
 - [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
-- [Rows with chosen ids are one long step for digests](bug-crowded-range-is-one-step.md) (open)
+- [Rows with chosen ids were one long step for digests](bug-crowded-range-is-one-step.md)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)

@@ -24,6 +24,6 @@ Taking a dense layer out of a backlog was linear in the layers that wait, so man
 ## What it cost, and what is left
 
 A lookup tests one more pointer. Chosen keys still cost more than others, by a bounded factor.
-[A crowded range is still one long step](bug-crowded-range-is-one-step.md) for the digests of members and the checks of a refill.
+[A crowded range was at first still one long step](bug-crowded-range-is-one-step.md) for the digests of members and the checks of a refill.
 
 **Found by** the review that made the list of known bugs.

@@ -42,10 +42,17 @@ func (c *Copy) ScanRows(id row.Table, from, last row.Key, limit int, found func(
 }
 
 // Digest sums the live rows of a key range, for comparison with the other members' copies.
-func (c *Copy) Digest(keys row.Range) uint64 {
+func (c *Copy) Digest(keys row.KeyRun) uint64 {
 	c.RLock()
 	defer c.RUnlock()
 	return c.Partition.Rows.Digest(keys)
+}
+
+// Shortened is rowset.Set.Shortened, under the lock.
+func (c *Copy) Shortened(keys row.Span, bytes int) row.Span {
+	c.RLock()
+	defer c.RUnlock()
+	return c.Partition.Rows.Shortened(keys, bytes)
 }
 
 // DescribeRow says which version of a row the copy has, and for which of some regions the row is waiting.

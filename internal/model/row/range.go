@@ -23,6 +23,15 @@ func (r Range) Keys() (first, last Key) {
 	return first, first | math.MaxUint64>>r.Bits
 }
 
+// KeyRun is any of Range, Span and Part.
+type KeyRun interface{ Keys() (first, last Key) }
+
+// Span is the keys from First to Last, with both.
+type Span struct{ First, Last Key }
+
+// Keys returns the first and last key of s.
+func (s Span) Keys() (first, last Key) { return s.First, s.Last }
+
 // RangeBits returns how many leading bits cut a table into ranges that
 // average at most size rows.
 func RangeBits(rows, size int) int { return bits.Len(uint(rows / size)) }

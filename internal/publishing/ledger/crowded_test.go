@@ -1,18 +1,16 @@
 package ledger
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A group applies no publish during a step. The scramble from id to key has no secret, so keys may share their leading bits.
 func TestChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
-	if knownbug.StillFails(t, `with chosen ids, one step digests \d+ bytes`) {
-		return
-	}
 	const rows, rowsInBatch = 4096, 256
 	wide := row.NewTable("wide", row.FP32, 1024)
 	longestStep := func(idOf func(i uint64) uint64) (longest int) {
@@ -51,5 +49,70 @@ func TestChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 	}
 	if bytes := longestStep(func(i uint64) uint64 { return wide.ID(row.Key(6 * i)) }); bytes > 2*stepBytes {
 		t.Errorf("with chosen ids, one step digests %d bytes, and should about %d", bytes, stepBytes)
+	}
+}
+
+// An earlier release reads each range whole at its step, and stops proposing steps when it has had the last.
+func TestADigestThatIsReadInPiecesIsThatOfAnEarlierRelease(t *testing.T) {
+	wide := row.NewTable("wide", row.FP32, 16<<10)
+	for seed := range uint64(4) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		// Two crowds, at the ends of one partition's keys, and some rows anywhere.
+		anyID := func(table row.Table) uint64 {
+			near := row.Key(6 * random.IntN(400))
+			return table.ID([]row.Key{near, near, ^row.Key(0) - near, row.Key(random.Uint64())}[random.IntN(4)])
+		}
+		publish := func(table row.Table) {
+			b := batch.Batch{Table: table, Values: make([]byte, 20*table.Width())}
+			for len(b.IDs) < 20 {
+				if id := anyID(table); !slices.Contains(b.IDs, id) {
+					b.IDs = append(b.IDs, id)
+				}
+			}
+			if id := anyID(table); !slices.Contains(b.IDs, id) {
+				b.Deletes = []uint64{id}
+			}
+			entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.applyAll(entry)
+		}
+		f.Confirm(0)
+		for range 40 {
+			publish(wide)
+		}
+		const bits = 2
+		begin := f.BeginDigest(7)
+		begin[9] = bits
+		f.applyAll(begin)
+		want, fellBehind := f.running, false
+		for at := range f.copies {
+			for keys := (row.Range{Bits: bits}); keys.Valid(); keys.Prefix++ {
+				want.Sum += f.copies[at].Partition.Rows.Digest(keys)
+				f.applyAll([]byte{kindStepDigest})
+				fellBehind = fellBehind || f.behind()
+				publish(wide)
+				publish(table)
+			}
+		}
+		switch seed {
+		case 0:
+			f.applyAll(OverrideEntry(noon, 3, 0))
+		case 1:
+			drop, err := DropEntry(noon, wide)
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.applyAll(drop)
+		case 2:
+			f.applyAll(f.BeginDigest(8))
+		}
+		for polls := 0; f.Poll(0).Digest.Round == 0 && polls < 100; polls++ {
+			publish(wide)
+		}
+		if got := f.Poll(0).Digest; got != want || !fellBehind {
+			t.Errorf("seed %d: the digest is %v, and should be %v; that it fell behind is %v", seed, got, want, fellBehind)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -10,7 +11,9 @@ import (
 
 const (
 	// stepBytes is about how much one step digests, so that publishes never wait long behind it.
-	stepBytes    = 4 << 20
+	stepBytes = 4 << 20
+	// pieceBytes is the most that it reads of one table.
+	pieceBytes   = 2 * stepBytes
 	maxRangeBits = 40
 	// urgentSteps is how many steps are taken in a tick while the regions or a member wait for the result.
 	urgentSteps = 8
@@ -24,6 +27,11 @@ const (
 // the same entries, so all digest each range at the same point of the log, whichever
 // steps were lost or repeated on their way into it.
 //
+// A trainer can choose ids whose keys all lie in one range. A step reads only a piece of such a range,
+// and the member owes the rest. How it cuts the pieces is its own affair, and has no effect on the result.
+//
+// Invariant: the running sum, plus the digest of the owed keys as they are now, is the sum of all due ranges as each was at its step.
+//
 // None of this is saved: a member that loads an image sits out the round.
 type digesting struct {
 	// exact says that the rows are just what the applied entries made them. An image may
@@ -32,7 +40,11 @@ type digesting struct {
 	// running is zero between rounds. It goes on with the keys of copies[at].
 	running group.Digest
 	at      int
-	keys    row.Range
+	keys    row.Span
+	// due is the range of copies[dueAt] that the next step stands for. stepped says that one has come since the last poll.
+	dueAt   int
+	due     row.Range
+	stepped bool
 	// hurried says that a member is waiting for the running round. It decides only how many steps a leader proposes.
 	hurried bool
 	// finished is the last round to have covered every key.
@@ -54,12 +66,16 @@ func (l *Ledger) beginDigest(body []byte) error {
 	if len(body) != 9 && len(body) != 10 || body[8] > maxRangeBits {
 		return errMalformed
 	}
+	if l.dueAt == len(l.copies) {
+		l.catchUpDigest() // or a member that is slower than its leader might never finish a round
+	}
 	if l.exact {
 		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
 		if len(body) == 10 {
 			l.running.Sum += l.writers.digest()
 		}
-		l.at, l.keys, l.hurried = 0, row.Range{Bits: int(body[8])}, false
+		l.dueAt, l.due, l.hurried = 0, row.Range{Bits: int(body[8])}, false
+		l.planPiece(0, 0)
 	}
 	return nil
 }
@@ -80,14 +96,78 @@ func (l *Ledger) stepDigest() {
 	if l.running.Round == 0 {
 		return
 	}
-	l.running.Sum += l.copies[l.at].Digest(l.keys)
-	l.keys.Prefix++
-	if !l.keys.Valid() {
-		l.at, l.keys.Prefix = l.at+1, 0
+	if l.dueAt < len(l.copies) {
+		if l.due.Prefix++; !l.due.Valid() {
+			l.dueAt, l.due.Prefix = l.dueAt+1, 0
+		}
 	}
-	if l.at == len(l.copies) {
+	l.stepped = true
+	l.readPiece()
+}
+
+// owes reports whether a key's turn has come in the running round, and it has not been read.
+func (l *Ledger) owes(at int, key row.Key) bool {
+	firstNotDue, _ := l.due.Keys()
+	return l.running.Round != 0 && (at > l.at || at == l.at && key >= l.keys.First) && (at < l.dueAt || at == l.dueAt && key < firstNotDue)
+}
+
+func (l *Ledger) behind() bool { return l.owes(l.at, l.keys.First) }
+
+// planPiece chooses what to read next. It lies within one step's range, so either all of it is owed or none.
+func (l *Ledger) planPiece(at int, first row.Key) {
+	_, last := first.Range(l.due.Bits).Keys()
+	l.at, l.keys = at, l.copies[at].Shortened(row.Span{First: first, Last: last}, pieceBytes)
+}
+
+// readPiece needs the ledger to be behind.
+func (l *Ledger) readPiece() {
+	l.running.Sum += l.copies[l.at].Digest(l.keys)
+	switch next := l.keys.Last + 1; {
+	case next != 0:
+		l.planPiece(l.at, next)
+	case l.at+1 < len(l.copies):
+		l.planPiece(l.at+1, 0)
+	default:
 		l.running, l.finished = group.Digest{}, l.running
 	}
+}
+
+// pollDigest goes on if the steps have stopped, as they do once a leader with other rows, or of an earlier release, has finished.
+func (l *Ledger) pollDigest() {
+	if !l.stepped && l.behind() {
+		l.readPiece()
+	}
+	l.stepped = false
+}
+
+// catchUpDigest must come before any change to live rows that is not made by commit.
+func (l *Ledger) catchUpDigest() {
+	for l.behind() {
+		l.readPiece()
+	}
+}
+
+// commit gives a copy its writes. Where they replace rows that are owed, the sum gets the old ones in place of the new.
+func (l *Ledger) commit(now time.Duration, at int, version row.Version) {
+	var owed []row.Key
+	if l.behind() {
+		for _, write := range l.writes[at] {
+			if l.owes(at, write.Key) {
+				owed = append(owed, write.Key)
+			}
+		}
+		slices.Sort(owed)
+		owed = slices.Compact(owed)
+	}
+	sumOwed := func() (sum uint64) {
+		for _, key := range owed {
+			sum += l.copies[at].Digest(row.Span{First: key, Last: key})
+		}
+		return sum
+	}
+	before := sumOwed()
+	l.copies[at].Commit(now, version, l.writes[at])
+	l.running.Sum += before - sumOwed()
 }
 
 // Audit is part of group.Machine.

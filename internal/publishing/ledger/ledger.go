@@ -262,8 +262,8 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		l.written.note(next, p.Table, p.keys[:8*p.Writes], l.changes.WrittenBeforeOverride)
 		l.deleted.note(next, p.Table, p.keys[8*p.Writes:], l.changes.DeletedBeforeOverride)
 		l.sample(now, p)
-		for i, held := range l.copies {
-			held.Commit(now, next, l.writes[i])
+		for i := range l.copies {
+			l.commit(now, i, next)
 		}
 	}
 	return version, err
@@ -282,6 +282,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	}
 	l.setChanges(l.changes.afterDelete(l.version))
 	l.deleted.noteAll(l.version)
+	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)
 	}
@@ -356,6 +357,7 @@ func (l *Ledger) Withheld() bool { return l.withheld.Load() }
 
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {
+	l.pollDigest()
 	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
 	l.reviewClaims(now)
 	condition.Damaged = l.versionDamaged()

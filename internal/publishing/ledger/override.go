@@ -66,6 +66,7 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	l.setChanges(changed)
 	l.written.begin(changed.Written)
 	l.deleted.begin(changed.Deleted)
+	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitOverride(version)
 	}

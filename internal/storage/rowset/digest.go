@@ -10,7 +10,8 @@ import (
 
 // Digest sums the live rows of a key range, in all tables, with their versions and
 // values. It leaves out tombstones, because copies drop those at different times.
-func (s *Set) Digest(keys row.Range) (sum uint64) {
+// The digest of some keys is the sum of the digests of their parts.
+func (s *Set) Digest(keys row.KeyRun) (sum uint64) {
 	var words [24]byte
 	for _, table := range s.tables {
 		binary.LittleEndian.PutUint64(words[:], uint64(table.ID()))
@@ -23,4 +24,22 @@ func (s *Set) Digest(keys row.Range) (sum uint64) {
 		}
 	}
 	return sum
+}
+
+// Shortened returns the longest beginning of a span in which no table has over so many bytes, or else just one row.
+func (s *Set) Shortened(keys row.Span, bytes int) row.Span {
+	const keyAndVersion = 16
+	for _, table := range s.tables {
+		most := max(1, bytes/(table.ID().Width()+keyAndVersion))
+		if table.Len() <= most {
+			continue
+		}
+		for slot := range table.Scan(keys.Keys()) {
+			if most--; most < 0 {
+				keys.Last = min(keys.Last, max(table.Row(slot).Key, keys.First+1)-1) // a damaged key may lie anywhere
+				break
+			}
+		}
+	}
+	return keys
 }
