@@ -22,7 +22,6 @@ import (
 
 const (
 	partitions = 12
-	groups     = 3
 	port       = ":7400"
 )
 
@@ -34,7 +33,9 @@ type layout struct {
 	relays          int  // For each shard.
 	dedicated       bool // Two relays that do not serve, in place of two for each shard that do.
 	mesh            bool
+	ring            bool // In a mesh, a region has links only to its two neighbours.
 	origins         int
+	groups          int
 	budget          int // Bits a second on each link.
 	egress          int
 	lopsided        bool // The links back to the origin have a twelfth of the budget.
@@ -47,10 +48,18 @@ type layout struct {
 	disks           bool   // Each node has an ext4 of its own, and can lose power.
 	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
 	ballast         int    // The rows of a further table. See ballast.go.
+	sparse          int    // Further tables of a few rows, which begin empty and in no file. See sparse.go.
+	odd             bool   // Some weights and importances are extreme.
 	boundOff        bool   // The files say `bound: off`.
 	extraTable      int    // The dimension of a table that is in the files, but not in the model.
 	unlisted        int    // A region that the files leave out, or zero.
 	earlier         bool   // Nodes run the program of --earlier until they are upgraded.
+}
+
+// linked says whether two sites have a link.
+func (l *layout) linked(a, b int) bool {
+	apart := max(a-b, b-a)
+	return a == 0 || b == 0 || l.mesh && (!l.ring || apart == 1 || apart == l.regions-1)
 }
 
 // change applies the flag --layout.
@@ -59,8 +68,8 @@ func (l *layout) change(list string) {
 		name, text, _ := strings.Cut(item, "=")
 		value := get(strconv.Atoi(text))
 		numbers := map[string]*int{"regions": &l.regions, "shards": &l.shards, "hosts": &l.hosts, "hostShards": &l.hostShards, "relays": &l.relays,
-			"origins": &l.origins, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
-		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python}
+			"origins": &l.origins, "groups": &l.groups, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
+		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "boundOff": &l.boundOff}
 		times := map[string]*time.Duration{"target": &l.target, "bound": &l.bound}
 		switch {
 		case numbers[name] != nil:
@@ -175,10 +184,19 @@ func (r *run) mount(n *node) {
 
 // dropUnsynced ends a node's file system with no flush of data or journal, and mounts what is left.
 func (r *run) dropUnsynced(n *node) {
+	r.shutDisk(n)
+	r.remount(n)
+}
+
+// shutDisk makes every later read and write of a node's file system fail.
+func (r *run) shutDisk(n *node) {
 	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
 	disk := get(unix.Open(r.disk(n), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	must(unix.IoctlSetPointerInt(disk, shutdown, noLogFlush))
 	unix.Close(disk)
+}
+
+func (r *run) remount(n *node) {
 	shell("for try in 1 2 3 4 5 6 7 8 9; do umount %s && exit; sleep 0.2; done; false", r.disk(n))
 	r.mount(n)
 }
@@ -224,14 +242,14 @@ func (r *run) configuration() string {
 	if l.boundOff {
 		bound = "off"
 	}
-	fmt.Fprintf(&b, "cluster: audit\npartitions: %d\ngroups: %d\nstaleness: {target: %v, bound: %v}\n", partitions, groups, l.target, bound)
+	fmt.Fprintf(&b, "cluster: audit\npartitions: %d\ngroups: %d\nstaleness: {target: %v, bound: %v}\n", partitions, l.groups, l.target, bound)
 	if l.memory != "" {
 		fmt.Fprintf(&b, "feeds: {memory: %s, %s}\n", l.memory, l.feeds)
 	} else if l.feeds != "" {
 		fmt.Fprintf(&b, "feeds: {%s}\n", l.feeds)
 	}
 	b.WriteString("tables:\n")
-	for _, t := range r.model.tables {
+	for _, t := range r.model.tables[:r.model.listed.Load()] {
 		fmt.Fprintf(&b, "  - %s\n", t.yaml())
 	}
 	if l.extraTable > 0 {
@@ -263,7 +281,7 @@ func (r *run) configuration() string {
 	b.WriteString("links:\n")
 	for from := 0; from == 0 || l.mesh && from < l.regions; from++ {
 		for to := from + 1; to <= l.regions; to++ {
-			if to == l.unlisted {
+			if to == l.unlisted || !l.linked(from, to) {
 				continue
 			}
 			budget := l.budget

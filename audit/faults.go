@@ -171,6 +171,39 @@ func (r *run) lag(from, to int, by time.Duration) (end func()) {
 	return r.ending("lag", sites[from], func() { r.net.lags[from][to].Store(0) })
 }
 
+// jumble has a link deliver some packets late, and some twice.
+func (r *run) jumble(from, to, percent int) (end func()) {
+	r.fault("jumbled-packets", sites[from], ">", sites[to], percent)
+	r.net.jumbled[from][to].Store(int64(percent))
+	return r.ending("jumbled packets", sites[from], func() { r.net.jumbled[from][to].Store(0) })
+}
+
+// shrinkPackets gives all links a smaller MTU, as a tunnel does. The router tells the senders.
+func (r *run) shrinkPackets(mtu int) {
+	r.fault("small-mtu", mtu)
+	shell("ip link set wan mtu %d", mtu)
+}
+
+// hangDisk makes each write to a node's disk wait. The node must not be ended meanwhile.
+func (r *run) hangDisk(n *node) (end func()) {
+	r.fault("hung-disk", n)
+	shell("fsfreeze -f %s", r.disk(n))
+	return r.ending("hung disk", n, func() { shell("fsfreeze -u %s", r.disk(n)) })
+}
+
+// failDisk makes a running node's writes and fsyncs fail. An origin node may then exit. At the end the node is restarted on what had been synced.
+func (r *run) failDisk(n *node) (end func()) {
+	r.fault("failed-disk", n)
+	n.mayExit.Store(n.role == "origin")
+	r.shutDisk(n)
+	return r.ending("failed disk", n, func() {
+		r.end(syscall.SIGKILL, n)
+		n.mayExit.Store(false)
+		r.remount(n)
+		r.start(n)
+	})
+}
+
 // fill takes all the room that is left on a node's disk. An origin node may then exit, and is started again at the end.
 func (r *run) fill(n *node) (end func()) {
 	r.fault("full-disk", n)

@@ -4,8 +4,10 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
@@ -17,6 +19,7 @@ type table struct {
 	dimension               int // Zero for dense layers.
 	rows                    int
 	retired                 bool
+	sparse                  bool
 	first                   int // The number of its first row.
 }
 
@@ -56,16 +59,18 @@ func (t table) partition(id uint64) int {
 // The model is the trainers' true weights.
 type model struct {
 	tables []table
-	layer  int // The most weights in a dense layer.
+	layer  int  // The most weights in a dense layer.
+	odd    bool // See layout.odd.
 	rows   []Row
 	byID   []map[uint64]int32 // For each table.
 	cells  [][partitions][]int32
+	listed atomic.Int32 // So many of the tables are in the files.
 
 	mu      sync.Mutex
 	weights [][]float32
 }
 
-func newModel(random *rand.Rand, ballast bool) *model {
+func newModel(random *rand.Rand, ballast bool, sparse int) *model {
 	m := &model{tables: []table{
 		pick(random, []table{
 			{name: "exact", format: "fp16", precision: "exact", dimension: 48, rows: 8000},
@@ -79,6 +84,8 @@ func newModel(random *rand.Rand, ballast bool) *model {
 	if ballast {
 		m.tables = append(m.tables, table{name: "ballast", format: "fp32", precision: "exact", dimension: 1, rows: ballastSample})
 	}
+	m.listed.Store(int32(len(m.tables)))
+	m.tables = append(m.tables, sparseTables(sparse)...)
 	m.cells = make([][partitions][]int32, len(m.tables))
 	for index := range m.tables {
 		t := &m.tables[index]
@@ -118,7 +125,23 @@ func (m *model) train(random *rand.Rand, row int32) []float32 {
 	for i := range m.weights[row] {
 		m.weights[row][i] += float32(step * random.NormFloat64())
 	}
-	return append([]float32(nil), m.weights[row]...)
+	weights := append([]float32(nil), m.weights[row]...)
+	if m.odd && random.IntN(8) == 0 {
+		makeOdd(random, t.format, weights)
+	}
+	return weights
+}
+
+// makeOdd sets some or all weights to the ends of a format's range, as a trainer that diverges does.
+func makeOdd(random *rand.Rand, format string, weights []float32) {
+	greatest := map[string]float32{"fp32": math.MaxFloat32, "bf16": 3e38, "fp16": 65504, "int8": 1e38}[format]
+	choices := []float32{0, math.SmallestNonzeroFloat32, 1e-38, 6e-8, 1, greatest / 1024, greatest}
+	if random.IntN(2) == 0 {
+		choices = []float32{pick(random, choices)}
+	}
+	for i, every := 0, pick(random, []int{1, 1, 2, 7}); i < len(weights); i += every {
+		weights[i] = pick(random, choices) * pick(random, []float32{-1, 1})
+	}
 }
 
 func (m *model) ids(rows []int32) (ids []uint64) {

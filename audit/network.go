@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
@@ -17,7 +18,7 @@ import (
 )
 
 // sites are numbered by their place here. A node's address is 10.SITE.0.N.
-var sites = []string{"training", "europe", "asia", "america"}
+var sites = []string{"training", "europe", "asia", "america", "africa"}
 
 const (
 	gateway   = "169.254.0.1" // The router's address, and the clients'.
@@ -31,8 +32,10 @@ type network struct {
 	mu    sync.Mutex
 	rules map[int]string
 	next  int
-	lags  [4][4]atomic.Int64 // A link's delay, beyond the usual.
-	rates [4][4]atomic.Int64 // The bits a second that a link carries, or zero for any number.
+	lags  [5][5]atomic.Int64 // A link's delay, beyond the usual.
+	rates [5][5]atomic.Int64 // The bits a second that a link carries, or zero for any number.
+	// jumbled is the percentage of a link's packets that are overtaken. A third as many arrive twice.
+	jumbled [5][5]atomic.Int64
 }
 
 func newNetwork() *network {
@@ -47,7 +50,7 @@ func newNetwork() *network {
 		ip link set lo up; ip link set wan up txqueuelen 10000; ip address add %s/32 dev lo
 		ip route add blackhole 10.0.0.0/8
 		ip rule add pref 10 iif wan lookup main; ip rule add pref 11 iif lo lookup main
-		for s in 0 1 2 3; do ip rule add pref 2$s from 10.$s.0.0/16 to 10.$s.0.0/16 lookup main; done
+		for s in 0 1 2 3 4; do ip rule add pref 2$s from 10.$s.0.0/16 to 10.$s.0.0/16 lookup main; done
 		ip rule add pref 100 lookup 100; ip route add default dev wan table 100`, gateway)
 	nft(`table ip audit {
 		chain count { type filter hook forward priority -10; iifname "wan" accept; }
@@ -127,8 +130,8 @@ func (n *network) carry(tun *os.File) {
 		data []byte
 		due  time.Time
 	}
-	var queues [4][4]chan packet
-	var free [4][4]time.Time // When the link will have sent all that it has queued.
+	var queues [5][5]chan packet
+	var free [5][5]time.Time // When the link will have sent all that it has queued.
 	for from := range queues {
 		for to := range queues[from] {
 			queue := make(chan packet, 10000)
@@ -136,7 +139,14 @@ func (n *network) carry(tun *os.File) {
 			go func() {
 				for p := range queue {
 					time.Sleep(time.Until(p.due))
-					tun.Write(p.data)
+					percent := n.jumbled[from][to].Load()
+					overtaken := rand.Int64N(100) < percent
+					if overtaken || rand.Int64N(300) < percent {
+						time.AfterFunc(rand.N(2*linkDelay), func() { tun.Write(p.data) })
+					}
+					if !overtaken {
+						tun.Write(p.data)
+					}
 				}
 			}()
 		}

@@ -64,8 +64,8 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.random = r.stream(s.name)
 	r.layout = s.layout(r.random)
 	r.layout.change(changes)
-	r.model = newModel(r.random, r.layout.ballast > 0)
-	r.model.layer = r.layout.layer
+	r.model = newModel(r.random, r.layout.ballast > 0, r.layout.sparse)
+	r.model.layer, r.model.odd = r.layout.layer, r.layout.odd
 	r.timeline = get(os.Create(filepath.Join(out, "timeline.txt")))
 	var stopReaders func()
 	r.ctx, stopReaders = context.WithCancel(context.Background())
@@ -97,6 +97,9 @@ func (r *run) begin() {
 	shell("mount -t proc proc /proc; mkdir %s; mount -t tmpfs scratch %[1]s", r.scratch)
 	r.net = newNetwork()
 	r.record = Record{Bound: l.bound, Rows: r.model.rows, Hosts: []Host{origin: {Name: "the origin"}}, Faults: map[string]int{}}
+	if l.boundOff {
+		r.record.Bound = 24 * time.Hour
+	}
 	r.record.Hosts[origin].Partitions = shard{0, 1}.partitions()
 	for _, t := range r.model.tables {
 		r.record.Tables = append(r.record.Tables, Table{t.name, t.dimension > 0 && t.precision != "exact"})
@@ -237,6 +240,9 @@ func (r *run) differences() string {
 		}
 		held := n.shard.partitions()
 		for row, want := range r.latest[origin] {
+			if r.model.rows[row].Table >= int(r.model.listed.Load()) {
+				break
+			}
 			if got := r.latest[n.host][row]; slices.Contains(held, r.model.rows[row].Partition) && (!alike(got, want) || want.Version == 0) {
 				return fmt.Sprintf("%s has %v, and the origin %v", n, got, want)
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 )
@@ -129,6 +130,10 @@ func (r *run) sweepHost(n *node) {
 		sent := r.now()
 		response, err := freshetv1.NewLookupServiceClient(l).Lookup(ctx, request)
 		got := r.now()
+		if r.model.tables[table].sparse && status.Code(err) == codes.NotFound {
+			// A host that calls a table unknown says that it has never had a row.
+			response, err = &freshetv1.LookupResponse{Versions: make([]uint64, len(rows)), Found: make([]bool, len(rows))}, nil
+		}
 		if err != nil {
 			refusal := Refusal{n.host, p, sent, notReady(err) != nil}
 			r.update(func(record *Record) { record.Refusals = append(record.Refusals, refusal) })
@@ -156,7 +161,7 @@ func (r *run) sweepHost(n *node) {
 				continue
 			}
 			var err error
-			for table := 0; table < len(r.model.tables) && err == nil; table++ {
+			for table := 0; table < int(r.model.listed.Load()) && err == nil; table++ {
 				err = ask(table, p)
 			}
 			if err == nil {
@@ -229,7 +234,7 @@ func (r *run) sweepOrigin() {
 		if !lines[n].connect(r, n, "operator", "origin") {
 			continue
 		}
-		for table := range r.model.tables {
+		for table := range int(r.model.listed.Load()) {
 			if !r.readOrigin(lines[n], table, p) {
 				break
 			}
@@ -244,7 +249,7 @@ func (r *run) readOrigin(l *line, table, p int) bool {
 	size := len(rows)
 	if size == 0 {
 		return true
-	} else if table == denseTable {
+	} else if r.model.tables[table].dimension == 0 {
 		size = 1
 	}
 	a := Answer{Kind: sweep, Host: origin, Table: table, Partition: p, Sent: r.now()}

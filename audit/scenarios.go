@@ -133,13 +133,26 @@ var scenarios = []scenario{
 	{name: "plain-feeds", about: "all kinds of fault, with oldest-first, raw rows and no refills", layout: with(either, small, shortBound, spare, feeds("policy: oldest-first, coding: raw, refill: off")), play: chaos},
 	{name: "flips", about: "bits flip anywhere in the memory of running nodes, among cuts that outlast the bound", layout: with(either, small, shortBound, threeOrigins), play: flips(anyWord)},
 	{name: "flipped-versions", about: "as flips, but only in versions, frontiers, floors and marks", layout: with(either, small, shortBound, threeOrigins), play: flips(anyVersion)},
+	{name: "failing-disks", about: "disks hang, or fail under their running nodes, two of the origin's at a time", layout: with(either, small, disks, threeOrigins), play: failingDisks},
+	{name: "jumbled-links", about: "packets overtake each other, arrive twice and must shrink, while nodes pause; the budgets must hold", layout: with(either, small, heavy), play: jumbledLinks},
+	{name: "jumbled-lopsided", about: "the same, where the way back has a twelfth of the budget", layout: with(direct, small, lopsided), play: jumbledLinks},
+	{name: "four-regions", about: "all kinds of fault in a ring of four regions, with from one to six groups", layout: fourRegions, play: chaos, large: true},
+	{name: "new-tables", about: "small tables are added, emptied and filled again, while tombstones expire and nodes come back on old folders", layout: with(either, small, sparse), play: newTables},
+	{name: "no-bound", about: "as new-tables, with the bound off, so that no host can hide a step backward by refusing for age", layout: with(either, small, sparse, noBound), play: newTables},
+	{name: "dead-hosts", about: "one group is down past the bound, so that no host is wholly ready, and then six plain hosts of a shard die", layout: with(direct, small, shortBound, twoServingRelays, fiveOrigins, sixHosts), play: func(r *run) {
+		start := r.kill(r.origins()[:2]...) // Only group 0 has seats on both.
+		time.Sleep(r.layout.bound + 10*second)
+		hold(20*second, r.kill(r.find(1, "host")...), start)
+	}},
+	{name: "odd-weights", about: "all kinds of fault, while weights and importances jump between zero, the least and the greatest", layout: with(either, small, shortBound, oddWeights), play: chaos},
+	{name: "late-resends", about: "a leader is paused while a long route loses its packets, and its kernel resends them once its share has moved", layout: with(direct, small, threeOrigins, longBound, oneFullLink), play: lateResends},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
 // The load outruns every budget here, but a region that is left in peace stays within the target.
 
 func direct(random *rand.Rand) layout {
-	l := layout{regions: 2, shards: 1 + random.IntN(2), hosts: 1, relays: 2, origins: 3, load: 100, layer: 1500, budget: 600_000, target: 20 * second, bound: 30 * second}
+	l := layout{regions: 2, shards: 1 + random.IntN(2), hosts: 1, relays: 2, origins: 3, groups: 3, load: 100, layer: 1500, budget: 600_000, target: 20 * second, bound: 30 * second}
 	l.dedicated = random.IntN(5) == 0
 	if l.dedicated {
 		l.hosts = 2
@@ -173,6 +186,12 @@ func mesh(random *rand.Rand) layout {
 	return l
 }
 
+func fourRegions(random *rand.Rand) layout {
+	l := with(mesh, small, disks)(random)
+	l.regions, l.ring, l.groups = 4, true, pick(random, []int{1, 2, 4, 6})
+	return l
+}
+
 func either(random *rand.Rand) layout {
 	return pick(random, []func(*rand.Rand) layout{direct, mesh})(random)
 }
@@ -190,6 +209,8 @@ func with(base func(*rand.Rand) layout, changes ...func(*layout)) func(*rand.Ran
 func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000 }
 func threeOrigins(l *layout)     { l.origins = 3 }
 func fiveOrigins(l *layout)      { l.origins = 5 }
+func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
+func oddWeights(l *layout)       { l.odd = true }
 func heavy(l *layout)            { l.load = 170 }
 func spare(l *layout)            { l.budget *= 4 }
 func largeLayers(l *layout)      { l.layer, l.budget, l.egress = 750_000, 6*l.budget, 6*l.egress }
@@ -208,6 +229,12 @@ func narrow(l *layout) {
 	l.narrow, l.regions, l.hosts, l.budget, l.load, l.memory, l.feeds = true, 2, 0, 4_000_000, 250, "", "coding: raw"
 }
 
+// oneFullLink has a budget of which the others' floors are a small part.
+func oneFullLink(l *layout) {
+	l.regions, l.hosts, l.relays, l.dedicated = 1, 0, 2, false
+	l.budget, l.egress, l.load, l.memory, l.feeds, l.extraTable = 16_000_000, 0, 30, "", "coding: raw", 1024
+}
+
 func thin(l *layout) {
 	l.regions, l.shards, l.relays, l.hosts, l.dedicated = 2, 3, 2, 0, false
 	l.budget, l.egress, l.load, l.target, l.bound = 100_000, 0, 6, 40*second, 60*second
@@ -224,6 +251,13 @@ func quick(l *layout) {
 
 // bulky leaves time for a checkpoint within two bounds, so that tombstones expire on time.
 func bulky(l *layout) { l.target, l.bound, l.load, l.egress, l.memory = 8*second, 18*second, 20, 0, "" }
+
+// sparse has tombstones expire within most faults.
+func sparse(l *layout) {
+	l.sparse, l.load, l.target, l.bound, l.budget, l.egress = 12, 30, 3*second, 6*second, 2*l.budget, 2*l.egress
+}
+
+func noBound(l *layout) { l.boundOff = true }
 
 func fromEarlier(l *layout) { l.earlier = true }
 
@@ -284,6 +318,27 @@ func takeBack(r *run) {
 	r.update(func(record *Record) { record.Paces = append(record.Paces, pace) })
 }
 
+// lateResends has the link take a long route, lose a leader's packets while that is paused, and come back on the short one.
+func lateResends(r *run) {
+	defer r.flood()()
+	for range 3 {
+		delay := pick(r.random, []time.Duration{125, 175, 275}) * time.Millisecond
+		there, back := r.lag(0, 1, delay), r.lag(1, 0, delay)
+		r.reset(r.origins(), r.find(1))() // So that no connection remembers the shorter round trip.
+		time.Sleep(14 * second)
+		led := map[string]int{}
+		for _, g := range r.status().GetGroups() {
+			led[g.Leader]++
+		}
+		leader := slices.MaxFunc(r.origins(), func(a, b *node) int { return led[a.name] - led[b.name] })
+		mend := r.cutOneWay(one(leader), r.find(1))
+		time.Sleep(between(r.random, 0.7, 1))
+		resume := r.pause(leader)
+		hold(between(r.random, 1.4, 2.2), there, back, mend)
+		hold(14*second, resume)
+	}
+}
+
 func strainLinks(r *run) {
 	r.chaos(length*3/4, 6, []mischief{cutLink, badLink, badLink}, []mischief{restartRegion, restartOrigin, freeze("origin", "relay"), crashLoop("origin", "relay")})
 }
@@ -308,7 +363,7 @@ func tables(r *run) {
 		time.Sleep(2 * second)
 		edit(true)
 		r.fault("drop")
-		for group := range groups {
+		for group := range r.layout.groups {
 			r.drop(stepTable, group)
 		}
 		time.Sleep(between(r.random, 0, 25))
@@ -392,6 +447,31 @@ func fullDisks(r *run) {
 		}
 	}
 	r.chaos(length*3/4, 2, []mischief{full("origin")}, []mischief{full("origin"), cutPower("origin")}, []mischief{full("relay", "host")}, []mischief{full("relay"), tangle})
+}
+
+func failingDisks(r *run) {
+	spoil := func(roles ...string) mischief {
+		return func(r *run, random *rand.Rand) {
+			n := pick(random, r.find(anySite, roles...))
+			using(one(n), func() {
+				hold(second+moments(random, 25), pick(random, []func(*node) func(){r.hangDisk, r.failDisk})(n))
+			})
+		}
+	}
+	r.chaos(length, 3, []mischief{spoil("origin")}, []mischief{spoil("origin"), cutPower("origin"), isolate("origin")},
+		[]mischief{spoil("relay", "host")}, []mischief{spoil("relay"), tangle})
+}
+
+func jumbledLinks(r *run) {
+	jumble := func(r *run, random *rand.Rand) {
+		from, to := r.anyLink(random)
+		percent := pick(random, []int{2, 10, 30})
+		hold(between(random, 12, 20), r.jumble(from, to, percent), r.jumble(to, from, percent))
+	}
+	for _, mtu := range []int{1280, 576} {
+		r.shrinkPackets(mtu)
+		r.chaos(length/2, 4, []mischief{jumble}, []mischief{freeze("origin", "relay"), restart("origin", "relay"), badLink})
+	}
 }
 
 // rolling follows docs/guide.md, "Upgrade".

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -45,6 +46,11 @@ func (r *run) nextChange(random *rand.Rand) change {
 			return change{denseTable, nil, layer}
 		}
 		return change{denseTable, layer, nil}
+	}
+	if r.layout.sparse > 0 && random.IntN(20) == 0 {
+		if c, any := r.sparseChange(random); any {
+			return c
+		}
 	}
 	if table == stepTable && r.dropping.Load() {
 		table = exactTable
@@ -102,6 +108,9 @@ func (r *run) submit(ctx context.Context, p *client.Publisher, b *Batch, c chang
 	batch := client.Batch{Table: r.model.tables[c.table].name, IDs: r.model.ids(c.writes), Deletes: r.model.ids(c.deletes), Bulk: bulk}
 	for _, row := range c.writes {
 		batch.Weights = append(batch.Weights, r.model.train(random, row)...)
+		if r.layout.odd {
+			batch.Importance = append(batch.Importance, pick(random, []float32{0, 0, 1, math.SmallestNonzeroFloat32, math.MaxFloat32}))
+		}
 	}
 	batch, err := p.Round(ctx, batch)
 	if err != nil {
@@ -126,7 +135,7 @@ func (r *run) load() {
 	p := get(client.NewPublisher(ctx, addresses(r.origins()), "loader", r.as("trainer")))
 	defer p.Close()
 	epoch, random, sequence := r.opened("loader"), r.stream("loader"), 0
-	for index, t := range r.model.tables {
+	for index, t := range r.model.tables[:r.model.listed.Load()] {
 		var rows []int32
 		for i := range t.rows {
 			if i%50 != 49 {
@@ -274,7 +283,7 @@ func (r *run) trainByHand(ctx context.Context, writer string) {
 // drop drops a retired table in one group. Each try is in the record as a delete of all those rows.
 func (r *run) drop(table, group int) {
 	var rows []int32
-	for p := group; p < partitions; p += groups {
+	for p := group; p < partitions; p += r.layout.groups {
 		rows = append(rows, r.model.cells[table][p]...)
 	}
 	r.await("a table is dropped", "P47", 90*time.Second, func() (problem string) {
@@ -300,4 +309,21 @@ func (r *run) drop(table, group int) {
 func retriable(err error) bool {
 	code := status.Code(err)
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.ResourceExhausted || code == codes.Canceled
+}
+
+// flood writes the extra table at 24 Mbit/s until it is stopped. Those rows only fill the links: no checker reads them.
+func (r *run) flood() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p := get(client.NewPublisher(ctx, addresses(r.origins()), "flood", r.as("trainer")))
+	wait := r.inBackground(func() {
+		const rows, ids = 75, 6000
+		batch := client.Batch{Table: "extra", IDs: make([]uint64, rows), Weights: make([]float32, rows*r.layout.extraTable)}
+		for next, ticks := uint64(0), time.Tick(100*time.Millisecond); ctx.Err() == nil; <-ticks {
+			for i := range batch.IDs {
+				batch.IDs[i], next = next%ids, next+1
+			}
+			p.Publish(ctx, batch)
+		}
+	})
+	return func() { cancel(); wait(); p.Close() }
 }
