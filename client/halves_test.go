@@ -13,6 +13,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 const halvesPartitions = 4
@@ -76,5 +77,35 @@ func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {
 				t.Fatalf("%s: row %d is served: %t, but the lookup has it from %q: %v", name, id, served, rows.Hosts[i], err)
 			}
 		}
+	}
+}
+
+func TestDeadHostsDoNotUseUpTheTriesForOneThatIsPartlyReady(t *testing.T) {
+	if knownbug.StillFails(t, "the live host has answered before") {
+		return
+	}
+	servers := listed(t, partlyReadyHost{ready: []uint32{partitionOfItem(0)}}, 1)
+	servers[0].ready.Store(false)
+	for range 6 {
+		connection, err := dial(trust.Host, "127.0.0.1:1", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		servers = append(servers, &server{connection: connection})
+	}
+	reader := &Reader{}
+	reader.SetHedge(DefaultHedge)
+	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
+	answered := false
+	for range 200 {
+		_, err := reader.Lookup(t.Context(), "items", []uint64{0})
+		if err != nil && answered {
+			t.Fatalf("the live host has answered before, but now: %v", err)
+		}
+		answered = answered || err == nil
+	}
+	if !answered {
+		t.Error("no lookup got its row")
 	}
 }

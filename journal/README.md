@@ -243,6 +243,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
+- [A reader spends its tries on dead hosts](bug-dead-hosts-use-up-tries.md) (open)
+- [A paused sender's kernel resends after its share has moved](bug-late-resends.md) (open)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestNoWindowExceedsABudget(t *testing.T) {
@@ -57,6 +58,28 @@ func TestASuccessorLeavesRoomForANodeThatRanAhead(t *testing.T) {
 	s.restart(0)
 	s.connect(0, "eu", 1)
 	s.run(budget.Window)
+	if peak := s.peak("eu", 0) / (17 * mbit); peak > 1 {
+		t.Errorf("the link carried %.4f of its budget", peak)
+	}
+}
+
+// The times are those of the audit's scenario late-resends.
+func TestASuccessorLeavesRoomForWhatAPausedNodesKernelResends(t *testing.T) {
+	if knownbug.StillFails(t, "the link carried 1\\.0") {
+		return
+	}
+	s := newSite(2, map[string]float64{"eu": 17 * mbit}, 0)
+	lost := s.connect(0, "eu", 1)
+	s.connect(1, "eu", 1)
+	s.run(2 * budget.Window)
+	lost.cut = true
+	s.run(time.Second)
+	s.nodes[0].paused = true
+	s.run(1500 * time.Millisecond)
+	s.holder = [groups]int{1, 1, 1, 1, 1, 1}
+	s.run(1500 * time.Millisecond)
+	lost.cut, lost.loss = false, 1
+	s.run(2 * budget.Window)
 	if peak := s.peak("eu", 0) / (17 * mbit); peak > 1 {
 		t.Errorf("the link carried %.4f of its budget", peak)
 	}

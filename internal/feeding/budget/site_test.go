@@ -35,6 +35,7 @@ type conn struct {
 	to       string
 	weight   int     // zero: it has nothing to send
 	loss     float64 // the part of each turn that is sent again a step later
+	cut      bool    // nothing is acknowledged
 	counters budget.Counters
 	bytes    float64
 }
@@ -84,8 +85,10 @@ func (s *site) run(span time.Duration) {
 		}
 		for i, n := range s.nodes {
 			for _, c := range n.conns {
-				s.transmit(c, int(c.loss*float64(c.counters.Unacked)))
-				c.counters.Unacked = 0
+				if !c.cut {
+					s.transmit(c, int(c.loss*float64(c.counters.Unacked)))
+					c.counters.Unacked = 0
+				}
 			}
 			if !n.paused {
 				n.gate.SetShare(s.now, s.shareOf(i))
