@@ -28,9 +28,13 @@ const forgetAfter = time.Minute
 // Each try crosses a link, and no budget counts it.
 const refusalRest = time.Minute
 
-// hostsAsked is how many hosts a reader asks for the region's relays, each time that no relay answers.
+// hostsAsked is how many hosts a reader asks for the region's relays, each time that it doubts those that it knows.
 // hintsOfAHost is how many of the relays that one names are tried. One is enough, for it lists the others.
 const hostsAsked, hintsOfAHost = 2, 4
+
+// hintRest is the least time between two rounds of that while some relay answers.
+// hintPatience is how long such a round may hold that relay's news back.
+const hintRest, hintPatience = 2 * time.Second, time.Second
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
@@ -67,15 +71,21 @@ type discovery struct {
 	cluster atomic.Pointer[string]
 	// region is that of the first relays that answered. A node of any other is not believed.
 	region string
+	// last is what a relay said in the last refresh that succeeded.
+	last *freshetv1.DescribeResponse
 	// given is the addresses of the relays that the caller named. Unlike the others, they are forgotten only if they are of another site.
 	given   []string
 	relays  map[string]*grpc.ClientConn // by address
 	servers map[string]*server          // by address
 	// refused is when each relay placed the reader in another site, unless it has answered since.
 	refused map[string]time.Time
-	// failed says that the last refresh did, and hints is the addresses among relays that only a host has named since.
+	// failed says that the last refresh did.
 	failed bool
+	// lacking counts the refreshes in a row whose routes suggest relays that the reader does not know. One may be a blip.
+	lacking int
+	// hints is the addresses among relays that only a host has named, and hinted is when hosts were last asked.
 	hints  []string
+	hinted time.Time
 	// refreshed is when relays last answered, and resumed when they first did after a long gap.
 	refreshed, resumed time.Time
 }
@@ -92,16 +102,44 @@ func (d *discovery) addRelay(address string) error {
 }
 
 // refresh asks every relay for the hosts that it feeds, so that it depends on no one of them.
-// After a failure it first asks hosts where the relays are: all that it knew may have been replaced.
+// If all that it knew may have been replaced, it first asks hosts where the relays are.
 func (d *discovery) refresh(ctx context.Context) (*routes, error) {
-	if d.failed && !d.isRefusedByAll() {
-		d.takeHints(ctx)
+	switch {
+	case d.isRefusedByAll():
+	case d.failed:
+		d.takeHints(ctx, describePatience)
+	case d.lacking > 1 && time.Since(d.hinted) >= hintRest:
+		d.takeHints(ctx, hintPatience)
 	}
 	view, err := d.refreshFromRelays(ctx)
-	if d.failed = err != nil; !d.failed {
-		d.hints = nil // each is listed by a relay now, or was forgotten
+	if d.failed = err != nil; !d.failed && d.mayLackRelays(view) {
+		d.lacking++
+	} else {
+		d.lacking = 0
 	}
 	return view, err
+}
+
+// mayLackRelays looks for the signs of relays that were replaced behind a cut, and still answer with their old list:
+// a host has left them, or a partition has no host that serves. Any host can claim to be ready, so one that has failed does not count.
+func (d *discovery) mayLackRelays(view *routes) bool {
+	serves := func(host *server) bool { return host.ready.Load() && host.avoidUntil.Load() == nil }
+	_, left := d.plainHosts()
+	return len(left) > 0 || slices.ContainsFunc(view.holders, func(hosts []*server) bool { return !slices.ContainsFunc(hosts, serves) })
+}
+
+// plainHosts returns those that the last relays to answer listed, and those that they did not.
+func (d *discovery) plainHosts() (listed, left []*server) {
+	for _, server := range d.servers {
+		switch {
+		case server.isRelay.Load():
+		case server.listed.Equal(d.refreshed):
+			listed = append(listed, server)
+		default:
+			left = append(left, server)
+		}
+	}
+	return listed, left
 }
 
 // isRefusedByAll reports whether every relay has placed the reader in another site. A call to a host would then cross a link.
@@ -116,16 +154,12 @@ func (d *discovery) isRefusedByAll() bool {
 
 // takeHints replaces the hints with those of a few hosts. Any host can make one up, so a hint only says where to ask:
 // what answers there must prove to be a relay of the reader's region and cluster, like any other.
-func (d *discovery) takeHints(ctx context.Context) {
-	var hosts []*server
-	for _, server := range d.servers {
-		if !server.isRelay.Load() {
-			hosts = append(hosts, server)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, describePatience)
+func (d *discovery) takeHints(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	hosts = someOf(hosts, hostsAsked)
+	hosts, left := d.plainHosts()
+	likeliest := someOf(left, 1)
+	hosts = slices.Concat(likeliest, someOf(append(hosts, left[len(likeliest):]...), hostsAsked-len(likeliest)))
 	named := make([][]*freshetv1.Node, len(hosts))
 	var asking sync.WaitGroup
 	for i, host := range hosts {
@@ -136,7 +170,12 @@ func (d *discovery) takeHints(ctx context.Context) {
 		})
 	}
 	asking.Wait()
+	d.hinted = time.Now()
 
+	// A refusal outlives its hint, or the same hint would cross a link in each round.
+	maps.DeleteFunc(d.refused, func(address string, at time.Time) bool {
+		return d.relays[address] == nil && time.Since(at) > refusalRest
+	})
 	var wanted []string
 	for _, relays := range named {
 		relays = slices.DeleteFunc(relays, func(relay *freshetv1.Node) bool {
@@ -150,7 +189,6 @@ func (d *discovery) takeHints(ctx context.Context) {
 		if connection := d.relays[address]; connection != nil && !slices.Contains(wanted, address) {
 			connection.Close()
 			delete(d.relays, address)
-			delete(d.refused, address)
 		}
 	}
 	d.hints = slices.DeleteFunc(wanted, func(address string) bool { return d.addRelay(address) != nil })
@@ -163,9 +201,15 @@ func someOf[T any](all []T, most int) []T {
 }
 
 func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
-	descriptions, err := d.ask(ctx)
-	if len(descriptions) == 0 {
+	answers, err := d.ask(ctx)
+	if len(answers) == 0 {
 		return nil, fmt.Errorf("no relay answered: %w", err)
+	}
+	var descriptions []*freshetv1.DescribeResponse
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		if !slices.Contains(d.hints, address) || d.isLikeTheLast(answers[address]) {
+			descriptions = append(descriptions, answers[address])
+		}
 	}
 	descriptions, err = d.ofOneCluster(descriptions)
 	if err != nil {
@@ -191,7 +235,8 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 			return nil, err
 		}
 	}
-	d.region = first.Site
+	d.region, d.last = first.Site, first
+	d.hints = slices.DeleteFunc(d.hints, func(address string) bool { return !slices.Contains(descriptions, answers[address]) })
 	d.forgetRemovedRelays(descriptions)
 	if now.Sub(d.refreshed) > forgetAfter/2 {
 		d.resumed = now // a relay that returns answers before its hosts have found it
@@ -219,6 +264,12 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	return view, nil
 }
 
+// isLikeTheLast keeps a hint from choosing the reader's cluster, or from failing each refresh with a relay that disagrees.
+func (d *discovery) isLikeTheLast(relay *freshetv1.DescribeResponse) bool {
+	isOurs := d.cluster.Load() != nil || d.last.GetClusterId() == "" || relay.ClusterId == d.last.ClusterId
+	return isOurs && relay.Fingerprint == d.last.GetFingerprint()
+}
+
 // forgetRemovedRelays stops asking the relays that none lists any more. Each refresh would wait for one whose machine is gone.
 func (d *discovery) forgetRemovedRelays(descriptions []*freshetv1.DescribeResponse) {
 	wanted := slices.DeleteFunc(slices.Clone(d.given), func(address string) bool { return !d.refused[address].IsZero() })
@@ -227,6 +278,8 @@ func (d *discovery) forgetRemovedRelays(descriptions []*freshetv1.DescribeRespon
 			wanted = append(wanted, relay.Address)
 		}
 	}
+	d.hints = slices.DeleteFunc(d.hints, func(address string) bool { return slices.Contains(wanted, address) })
+	wanted = append(wanted, d.hints...) // they have just answered
 	slices.Sort(wanted)
 	for address, connection := range d.relays {
 		if _, found := slices.BinarySearch(wanted, address); !found {
@@ -301,9 +354,9 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 	return nil
 }
 
-// ask returns the descriptions of the relays that answer, and the errors of the
+// ask returns the descriptions of the relays that answer, by address, and the errors of the
 // rest. It waits for the first as long as ctx allows, and only briefly for the others.
-func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, error) {
+func (d *discovery) ask(ctx context.Context) (map[string]*freshetv1.DescribeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hurry := sync.OnceFunc(func() { time.AfterFunc(describePatience, cancel) })
@@ -331,14 +384,15 @@ func (d *discovery) ask(ctx context.Context) ([]*freshetv1.DescribeResponse, err
 		})
 	}
 	asking.Wait()
+	answered := map[string]*freshetv1.DescribeResponse{}
 	for i, address := range addresses {
 		if failures[i] == nil {
+			answered[address] = descriptions[i]
 			delete(d.refused, address)
 		} else if asked[i] && strings.Contains(failures[i].Error(), trust.OtherSite) {
 			failures[i] = errors.Join(failures[i], d.rest(address))
 		}
 	}
-	answered := slices.DeleteFunc(descriptions, func(d *freshetv1.DescribeResponse) bool { return d == nil })
 	return answered, errors.Join(failures...)
 }
 

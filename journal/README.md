@@ -304,7 +304,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
-- [A reader stays with old relays that are cut off and still answer](bug-reader-stays-with-cut-off-relays.md) (open)
+- [A reader stayed with old relays that were cut off and still answered](bug-reader-stays-with-cut-off-relays.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A refused caller on a node's machine put a link over its budget](bug-refused-caller-on-a-nodes-machine.md)

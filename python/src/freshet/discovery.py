@@ -1,6 +1,7 @@
 """Learns a region's hosts from its relays."""
 
 import contextlib
+import math
 import random
 import time
 from dataclasses import dataclass, field
@@ -22,9 +23,11 @@ _FORGET_AFTER = 60.0
 _LINGER = 3.0
 #: How long a relay that has placed the reader in another site is left alone. No budget counts a try.
 _REFUSAL_REST = 60.0
-#: How many hosts are asked for the region's relays, each time that no relay answers.
+#: How many hosts are asked for the region's relays, each time that those which the reader knows are in doubt.
 _HOSTS_ASKED = 2
 _HOST_PATIENCE = 1.0
+#: The least time between two rounds of that while some relay answers.
+_HINT_REST = 2.0
 #: How many of the relays that one host names are tried. One is enough, for it lists the others.
 _HINTS_OF_A_HOST = 4
 
@@ -72,6 +75,9 @@ class Discovery:
         self._given = frozenset(relays)
         self._refused: dict[str, float] = {}  # when each relay last placed the reader in another site
         self._failed = False  # whether the last refresh did
+        self._lacking = 0  # how many in a row have suggested relays that the reader does not know. One may be a blip.
+        self._last = DescribeResponse()  # what a relay said in the last one that succeeded
+        self._hinted = -math.inf  # when hosts were last asked
         self._hints: set[str] = set()  # the addresses among the relays that only a host has named since
         self._hosts: dict[str, Host] = {}
 
@@ -82,15 +88,28 @@ class Discovery:
     def refresh(self, timeout: float) -> Routes:
         """Asks every relay for the hosts that it feeds, so that it depends on no one of them.
 
-        After a failure it first asks hosts where the relays are: all that it knew may have been replaced.
+        If all that it knew may have been replaced, it first asks hosts where the relays are.
         """
-        if self._failed:
+        if self._failed or (self._lacking > 1 and time.monotonic() - self._hinted >= _HINT_REST):
             with contextlib.suppress(FreshetError):
                 self._take_hints()
+            self._hinted = time.monotonic()
         self._failed = True
         routes = self._refresh_from_relays(timeout)
         self._failed, self._hints = False, set()  # Each hint is listed by a relay now, or was forgotten.
+        self._lacking = self._lacking + 1 if self._may_lack_relays(routes) else 0
         return routes
+
+    def _may_lack_relays(self, routes: Routes) -> bool:
+        """Looks for the signs of relays that were replaced behind a cut, and still answer with their old list.
+
+        A host has left them, or a partition has no host that serves. One that has failed may only claim to be ready.
+        """
+        served = (any(host.ready and not host.avoid_until for host in hosts) for hosts in routes.holders)
+        return bool(self._hosts_that_left()) or not all(served)
+
+    def _hosts_that_left(self) -> list[Node]:
+        return [host.node for host in self._hosts.values() if not host.is_relay and host.listed != self._refreshed]
 
     def _take_hints(self) -> None:
         """Any host can make up a hint, so it only says where to ask. What answers must prove to be a relay."""
@@ -98,13 +117,18 @@ class Discovery:
         if not hosts or self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
             return
         known, wanted = self._relays.keys() - self._hints, set()
-        for description in describe(_some_of(hosts, _HOSTS_ASKED), _HOST_PATIENCE, linger=_HOST_PATIENCE):
+        asked = _some_of(self._hosts_that_left(), 1)
+        asked += _some_of([node for node in hosts if node not in asked], _HOSTS_ASKED - len(asked))
+        for description in describe(asked, _HOST_PATIENCE, linger=_HOST_PATIENCE):
             if description.site == self._pin.region:
                 named = {relay.address for relay in description.relays}
                 wanted.update(_some_of(list(named - known), _HINTS_OF_A_HOST))
         for address in (self._hints - wanted) & self._relays.keys():
             self._relays.pop(address).close()
-            self._refused.pop(address, None)
+        # A refusal outlives its hint, or the same hint would cross a link in each round.
+        for address in self._refused.keys() - self._relays.keys():
+            if time.monotonic() - self._refused[address] > _REFUSAL_REST:
+                del self._refused[address]
         self._hints = wanted
         for address in wanted - self._relays.keys():
             self._relays[address] = Node(address, "relay", self._current, self._pin)
@@ -113,6 +137,8 @@ class Discovery:
         self._renew()
         known = len(self._relays)
         descriptions = self._ask(timeout)
+        if self._hints:
+            descriptions = [each for each in descriptions if self._is_like_the_last(each)] or descriptions
         if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
             self._pin.id = cluster
             return self._refresh_from_relays(timeout)  # Relays of other clusters now refuse to answer.
@@ -139,6 +165,7 @@ class Discovery:
             self._learn(description, now)
         if len(self._relays) > known:
             return self._refresh_from_relays(timeout)
+        self._last = first
         self._forget_removed_relays(descriptions)
         ready = {host.address for description in descriptions for host in description.hosts if host.ready}
         for address, host in list(self._hosts.items()):
@@ -148,6 +175,11 @@ class Discovery:
             if now - max(host.listed, self._resumed) > _FORGET_AFTER:
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
+
+    def _is_like_the_last(self, relay: DescribeResponse) -> bool:
+        """Keeps a hint from choosing the reader's cluster, or from failing each refresh with a relay that disagrees."""
+        is_ours = bool(self._pin.id) or relay.cluster_id == self._last.cluster_id
+        return is_ours and (relay.site, relay.fingerprint) == (self._last.site, self._last.fingerprint)
 
     def _ask(self, timeout: float) -> list[DescribeResponse]:
         resting = {address for address, at in self._refused.items() if time.monotonic() - at < _REFUSAL_REST}

@@ -1,6 +1,7 @@
 """All the relays that a reader knew are replaced at other addresses."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -70,3 +71,48 @@ def test_a_hint_at_another_regions_relay_does_not_hide_the_readers_own(answers, 
         answers[OLD] = relay
         discovery.refresh(1)
         assert list(discovery._relays) == [OLD]
+
+
+def listing(address, *, ready, **rest):
+    hosts = [{"address": address, "shard_count": 1, "ready": ready}]
+    return DescribeResponse(**{"site": "europe", "partitions": 1, "hosts": hosts, **rest})
+
+
+def addresses_after_rests(discovery, monkeypatch):
+    monkeypatch.setattr(freshet.discovery, "_HINT_REST", 0)
+    return [{host.node.address for host in discovery.refresh(1).hosts()} for _ in range(5)][-1]
+
+
+@pytest.mark.parametrize("sign", ["not ready", "has left", "only claims to be ready"])
+def test_a_reader_finds_new_relays_while_a_cut_off_old_one_still_answers(answers, monkeypatch, sign):
+    answers[OLD] = listing(HOST, ready=True)
+    answers[HOST] = DescribeResponse(site="europe", relays=[{"address": NEW}])
+    answers[NEW] = listing(NEW, ready=True, relays=[{"address": NEW}])
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        assert addresses_after_rests(discovery, monkeypatch) == {HOST}  # No host is asked while all is well.
+        if sign == "only claims to be ready":
+            discovery._hosts[HOST].avoid_until = time.monotonic()
+        else:
+            answers[OLD] = listing(OLD, ready=True) if sign == "has left" else listing(HOST, ready=False)
+        assert NEW in addresses_after_rests(discovery, monkeypatch)
+
+
+def test_a_reader_whose_relay_answers_asks_hosts_only_now_and_then(answers, monkeypatch):
+    monkeypatch.setattr(freshet.discovery, "_HINT_REST", 3600)
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        for _ in range(3):
+            discovery.refresh(1)
+        answers[HOST] = DescribeResponse(site="europe", relays=[{"address": NEW}])
+        answers[NEW] = listing(NEW, ready=True, relays=[{"address": NEW}])
+        discovery.refresh(1)
+        assert list(discovery._relays) == [OLD]
+
+
+@pytest.mark.parametrize("stranger", [{"site": "asia"}, {"cluster_id": "theirs"}, {"fingerprint": "other"}])
+def test_a_hint_at_a_strangers_relay_disturbs_no_reader_whose_relay_answers(answers, monkeypatch, stranger):
+    answers[OLD] = listing(HOST, ready=False, cluster_id="ours", cluster_id_doubt="cut off")
+    answers[HOST] = DescribeResponse(site="europe", relays=[{"address": NEW}])
+    answers[NEW] = listing(NEW, ready=True, relays=[{"address": NEW}], **{"cluster_id": "ours", **stranger})
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        assert addresses_after_rests(discovery, monkeypatch) == {HOST}
+        assert discovery._pin.id != "theirs"
