@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,5 +87,78 @@ func TestANewReaderGetsPastDeadRelaysAndTwoDeadHosts(t *testing.T) {
 	alive[0].ready.Store(false) // so that it is asked last
 	if err := lookUpAmong(t, slices.Concat(dead, alive)); err != nil {
 		t.Error(err)
+	}
+}
+
+func notReady(servers []*server) []*server {
+	for _, s := range servers {
+		s.ready.Store(false)
+	}
+	return servers
+}
+
+func TestDeadHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady(t *testing.T) {
+	alive := notReady(listed(t, wholeHost, 1))
+	for range 20 {
+		dead := notReady(listed(t, failingHost{code: codes.Unavailable}, 12))
+		for range 5 {
+			if err := lookUpAmong(t, slices.Concat(dead, alive)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+type countingHost struct {
+	failingHost
+	calls *atomic.Int64
+}
+
+func (h countingHost) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	h.calls.Add(1)
+	return h.failingHost.Lookup(ctx, request)
+}
+
+func TestHostsThatAreKnownToBeDeadCountAgain(t *testing.T) {
+	host := countingHost{failingHost{code: codes.Unavailable}, new(atomic.Int64)}
+	dead := notReady(listed(t, host, 12))
+	_ = lookUpAmong(t, dead)
+	host.calls.Store(0)
+	if err := lookUpAmong(t, dead); err == nil || host.calls.Load() > 2*maxCopies { // each is dialled afresh, too
+		t.Errorf("%d calls gave %v", host.calls.Load(), err)
+	}
+}
+
+func TestRefusingHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady(t *testing.T) {
+	hosts := listed(t, partlyReadyHost{}, 8)
+	for p := range uint32(halvesPartitions) {
+		hosts = append(hosts, listed(t, partlyReadyHost{ready: []uint32{p}}, 1)...)
+	}
+	reader := &Reader{}
+	reader.SetHedge(time.Minute)
+	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{notReady(hosts)}, halvesPartitions)})
+	ids := make([]uint64, 100)
+	for i := range ids {
+		ids[i] = uint64(i)
+	}
+	for i := range 50 {
+		// Each lookup that fails has heard from a host that none had asked.
+		if _, err := reader.Lookup(t.Context(), "items", ids); err != nil && i >= len(hosts) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAHostThatHasRefusedOrWasDeadIsAskedAgainInTurn(t *testing.T) {
+	hosts := notReady(slices.Concat(listed(t, partlyReadyHost{}, 2*maxCopies), listed(t, wholeHost, 1)))
+	for _, silent := range []bool{false, true} {
+		for i, host := range hosts {
+			host.refusal.Store(&refusal{at: time.Now().Add(time.Duration(i)*time.Second - time.Minute), silent: silent && i == len(hosts)-1})
+		}
+		for i := range 20 {
+			if err := lookUpAmong(t, hosts); err != nil && i >= 2 {
+				t.Fatal(err)
+			}
+		}
 	}
 }

@@ -53,12 +53,29 @@ type server struct {
 	avoidUntil atomic.Pointer[time.Time] // set after it failed or stalled
 	// answered says that it has given this reader rows, and isRelay that it is at a relay's address.
 	answered, isRelay atomic.Bool
+	// refusal is its latest, or nil.
+	refusal atomic.Pointer[refusal]
 
 	// Only discovery touches these.
 	// shards has all that the latest listings of its address gave. Any host can list another's address, so none may replace another.
 	shards []span
 	listed time.Time
 }
+
+// refusal says which partitions a host could answer for, when it refused others.
+type refusal struct {
+	at    time.Time
+	ready []uint32
+	// silent says that it was out of reach or stalled, which counts as refusing all until it answers.
+	silent bool
+}
+
+func (s *server) isSilent() bool {
+	last := s.refusal.Load()
+	return last != nil && last.silent
+}
+
+func (s *server) noteSilence() { s.refusal.Store(&refusal{at: time.Now(), silent: true}) }
 
 // proven reports whether it is more than a listing, which any host can make up.
 func (s *server) proven() bool { return s.answered.Load() || s.isRelay.Load() }

@@ -21,6 +21,8 @@ const (
 	maxCopies = 4
 	// provenCopies is how many of those, the last, are kept for proven hosts, so that false listings cannot use up all.
 	provenCopies = 2
+	// mostFoundDead is how many tries do not count, if each finds a host out of reach that was not known to be. They load nobody.
+	mostFoundDead = 16
 	// avoidFor is how long a host that failed or stalled is asked last. After that
 	// one lookup tries it, and the rest follow only if that is answered in time.
 	avoidFor = time.Second
@@ -42,6 +44,8 @@ type lookup struct {
 	sources []*request
 	// unreachable is the hosts whose connection was down.
 	unreachable []*server
+	// foundDead is those of them that were not silent when they were asked.
+	foundDead []*server
 }
 
 // request asks one host for some of a lookup's rows.
@@ -52,6 +56,8 @@ type request struct {
 	hedged    bool // the rows have been passed on to other hosts
 	repeated  bool // its host has refused these rows, with others
 	apart     bool // it is for one partition, of an answer that expired
+	// wasSilent says that its host was, when it was sent.
+	wasSilent bool
 	// unplaced is the positions for which there was no other host at the time.
 	unplaced []int
 	// taken is the positions that were filled from its answer.
@@ -105,6 +111,9 @@ func (l *lookup) wait(ctx context.Context, slow <-chan time.Time) {
 			l.finish(ctx, r)
 		case <-slow:
 			for _, r := range l.waiting {
+				if !r.hedged {
+					r.host().noteSilence()
+				}
 				l.passOn(ctx, r)
 			}
 			l.renew(ctx)
@@ -188,9 +197,9 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 		}
 	}
 	if len(well) == 0 {
-		well = doubtful
+		well = likeliest(doubtful, p)
 	}
-	if len(well) > 0 && len(before) < triesAllowed(before) {
+	if len(well) > 0 && len(before) < l.triesAllowed(before) {
 		return well[l.turn%len(well)]
 	}
 	for i, host := range before {
@@ -202,16 +211,37 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 	return nil
 }
 
-// triesAllowed gives back the tries that went to relays which have never answered. Those
-// were preferred on no evidence that they are alive, and must not take the place of hosts that are.
-func triesAllowed(before []*server) int {
-	guesses := 0
+// likeliest picks among hosts of which none is well, and which may be more than a lookup can try. First come
+// those that are not known to refuse the partition, and then the one that has had the longest to mend.
+func likeliest(hosts []*server, p partition.ID) []*server {
+	var likely, rested []*server
+	var since time.Time
+	for _, host := range hosts {
+		switch last := host.refusal.Load(); {
+		case last == nil || host.ready.Load() || slices.Contains(last.ready, uint32(p)):
+			likely = append(likely, host)
+		case rested == nil || last.at.Before(since):
+			rested, since = []*server{host}, last.at
+		}
+	}
+	if likely == nil {
+		return rested
+	}
+	return likely
+}
+
+// triesAllowed gives back the tries that found a host dead, and those that went to relays which have never
+// answered. Those were preferred on no evidence that they are alive, and must not take the place of hosts that are.
+func (l *lookup) triesAllowed(before []*server) int {
+	dead, guesses := 0, 0
 	for _, host := range before {
-		if host.isRelay.Load() && !host.answered.Load() {
+		if slices.Contains(l.foundDead, host) {
+			dead++
+		} else if host.isRelay.Load() && !host.answered.Load() {
 			guesses++
 		}
 	}
-	return maxCopies + min(guesses, provenCopies)
+	return maxCopies + min(dead, mostFoundDead) + min(guesses, provenCopies)
 }
 
 // provenOf returns those that are proven and ready.
@@ -227,6 +257,7 @@ func (l *lookup) send(ctx context.Context, r *request) {
 	if r.host().avoidUntil.Load() != nil {
 		r.host().avoid(r.sent)
 	}
+	r.wasSilent = r.host().isSilent()
 	l.waiting = append(l.waiting, r)
 	table, finished := l.rows.Table, l.finished
 	go func() {
@@ -260,6 +291,7 @@ func (s *server) lookUpAfresh(ctx context.Context, table Table, ids []uint64) (*
 // finish takes an answer's rows, unless another host was quicker with them.
 func (l *lookup) finish(ctx context.Context, r *request) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(other *request) bool { return other == r })
+	l.noteState(r)
 	if r.err != nil {
 		l.failures = append(l.failures, r.err)
 		if status.Code(r.err) == codes.Unavailable {
@@ -293,6 +325,23 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		l.sources[i], r.taken = r, append(r.taken, i)
 	}
 	l.answered = append(l.answered, r)
+}
+
+// noteState records what the end of a request says of its host.
+func (l *lookup) noteState(r *request) {
+	switch notReady, refused := errors.AsType[*NotReadyError](r.err); {
+	case refused && !notReady.late:
+		r.host().refusal.Store(&refusal{at: time.Now(), ready: notReady.ready})
+	case !refused && status.Code(r.err) == codes.Unavailable:
+		r.host().noteSilence()
+		if !r.wasSilent {
+			l.foundDead = append(l.foundDead, r.host())
+		}
+	case !refused && r.err != nil:
+		r.host().refusal.Store(&refusal{at: time.Now()}) // or it would keep its turn for ever
+	case r.host().isSilent():
+		r.host().refusal.Store(nil)
+	}
 }
 
 // askAgainForWhatIsReady takes out of a refused request the rows that its host could answer for, and sends those to it again.

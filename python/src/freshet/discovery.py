@@ -5,7 +5,7 @@ import math
 import random
 import time
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,18 +34,31 @@ _HINTS_OF_A_HOST = 4
 _T = TypeVar("_T")
 
 
+class Refusal(NamedTuple):
+    """Which partitions a host could answer for, when it refused others."""
+
+    at: float
+    ready: list[int]
+    silent: bool = False  # it was out of reach or stalled, which counts as refusing all until it answers
+
+
 @dataclass(eq=False)
 class Host:
     node: Node
     region: str  # of the relay that first listed it
     ready: bool = False  # by a relay's latest word
     avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
+    refusal: Refusal | None = None  # its latest
     #: Either shows that it is more than a listing, which any host can make up.
     answered: bool = False
     is_relay: bool = False
     #: All that the latest listings of its address gave. Any host can list another's address, so none replaces another.
     shards: set[range] = field(default_factory=set)
     listed: float = 0
+
+    def is_silent(self) -> bool:
+        refusal = self.refusal
+        return refusal is not None and refusal.silent
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.arrays import Positions, split
-from freshet.discovery import Host, Routes
+from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
 from freshet.rows import DamagedAnswerError, Rows
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
@@ -24,6 +24,8 @@ _random = random.SystemRandom()
 _MAX_COPIES = 4
 #: How many of those, the last, are kept for proven hosts, so that false listings cannot use up all.
 _PROVEN_COPIES = 2
+#: How many tries do not count, if each finds a host out of reach that was not known to be. They load nobody.
+_MOST_FOUND_DEAD = 16
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _AVOID_FOR = 1.0
 #: A large lookup goes in waves of this size, since a host refuses once too many answers wait for the network.
@@ -58,6 +60,7 @@ class _Request:
     sent: float = field(default_factory=time.monotonic)
     sent_by_wall: float = field(default_factory=time.time)  # the monotonic clock stops while a machine is suspended
     hedged: bool = False  # the rows have been passed on to another host
+    was_silent: bool = False  # its host was, when it was sent
     unplaced: bool = False  # there was no other host at the time
     repeated: bool = False  # its host has refused these rows, with others
     apart: bool = False  # it is for one partition, of an answer that expired
@@ -85,6 +88,7 @@ class Lookup:
         self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
         self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
         self._unreachable: set[Host] = set()
+        self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
         self._redialled = contextlib.ExitStack()
         self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
         self._sources = np.full(len(rows.ids), -1)  # for each row that is answered, its place in _taken
@@ -176,19 +180,39 @@ class Lookup:
                 if time.monotonic() >= deadline:
                     raise TimeoutError("the hosts did not answer in time") from None
                 for request in list(self._waiting.values()):
+                    if not request.hedged:
+                        request.asked[-1].refusal = Refusal(time.monotonic(), [], silent=True)
                     self._pass_on(request)
                 self._renew()
                 slow = time.monotonic() + patience
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
         """Returns whether there was a host to ask."""
-        host = self._choose(holders, before)
-        if host is not None:
-            self._send(_Request(positions, holders, (*before, host)))
-        return host is not None
+        hosts = self._choices(holders, before)
+        for host, share in self._share_out(positions, hosts) if hosts else []:
+            self._send(_Request(share, holders, (*before, host)))
+        return bool(hosts)
+
+    def _share_out(self, positions: Positions, hosts: list[Host]) -> list[tuple[Host, Positions]]:
+        """Gives each row to a host that is not known to refuse it, or else to the one that has had longest to mend."""
+        first = _random.choice(hosts)
+        if first.ready or not first.refusal:
+            return [(first, positions)]
+        refusals = [None if host.ready else host.refusal for host in hosts]  # Other threads change both.
+        partitions = self._rows.table.partitions(self._rows.ids[positions], len(self._routes.places))
+        places = np.full(len(positions), -1)
+        for place in np.random.default_rng().permutation(len(hosts)):
+            refusal, left = refusals[place], places < 0
+            if not left.any():
+                break
+            if not refusal or refusal.ready:
+                places[left & np.isin(partitions, refusal.ready) if refusal else left] = place
+        places[places < 0] = np.argmin([refusal.at if refusal else 0 for refusal in refusals])
+        return [(hosts[place], positions[places == place]) for place in np.unique(places)]
 
     def _send(self, request: _Request) -> None:
         *before, host = request.asked
+        request.was_silent = host.is_silent()
         if host.avoid_until:
             host.avoid_until = time.monotonic() + _AVOID_FOR
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
@@ -203,20 +227,21 @@ class Lookup:
         self._waiting[call] = request
         call.add_done_callback(self._finished.put)
 
-    def _choose(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> Host | None:
+    def _choices(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> list[Host]:
         """Prefers hosts that are thought to be well. The last resort is to dial afresh those that were out of reach:
         gRPC fails calls for up to a second between its own attempts, in which a host may have come back.
         """
         now = time.monotonic()
+        dead = sum(host in self._found_dead for host in before)
         # Relays that have never answered were preferred on no evidence that they are alive, so those tries are free.
-        allowed = _MAX_COPIES + min(sum(host.is_relay and not host.answered for host in before), _PROVEN_COPIES)
+        guesses = sum(host.is_relay and not host.answered and host not in self._found_dead for host in before)
+        allowed = _MAX_COPIES + min(dead, _MOST_FOUND_DEAD) + min(guesses, _PROVEN_COPIES)
         left = [host for host in holders if host not in before] if len(before) < allowed else []
         well = [host for host in left if host.ready and now > host.avoid_until]
         if len(before) >= _MAX_COPIES - _PROVEN_COPIES:
             proven = [host for host in left if (host.answered or host.is_relay) and host.ready]
             well = [host for host in proven if now > host.avoid_until] or proven or well
-        choices = well or left or [host for host in self._unreachable if before.count(host) == 1]
-        return _random.choice(choices) if choices else None
+        return well or left or [host for host in self._unreachable if before.count(host) == 1]
 
     def _finish(self, call: "grpc.Future[LookupResponse]") -> None:
         """Takes an answer's rows, unless another host was quicker with them."""
@@ -224,6 +249,8 @@ class Lookup:
         host = request.asked[-1]
         try:
             answer = call.result()
+            if host.is_silent():
+                host.refusal = None
             if answer.region not in ("", host.region):  # it may have older rows than it served before it was moved
                 raise FreshetError(f"host {answer.host} is now in region {answer.region!r}, not {host.region!r}")
             if answer.HasField("good_for"):
@@ -240,10 +267,16 @@ class Lookup:
                 self._taken.append((request, answer.host))
         except FreshetError as error:
             self.failures.append(error)
+            if not isinstance(error, NotReadyError):  # or it would keep its turn for ever
+                host.refusal = Refusal(time.monotonic(), [])
             if isinstance(error, DamagedAnswerError):
                 self._unreachable.add(host)  # which gives it a second try, if there is no other
         except grpc.RpcError as error:
             refusal = _refusal(error)
+            dead = not refusal and error.code() == grpc.StatusCode.UNAVAILABLE
+            host.refusal = Refusal(time.monotonic(), list(refusal.ready_partitions) if refusal else [], dead)
+            if dead and not request.was_silent:
+                self._found_dead.add(host)
             if refusal:
                 self.failures.append(NotReadyError(refusal.host, refusal.reason, refusal.age.ToMicroseconds() / 1e6))
                 self._ask_again_for_what_is_ready(request, list(refusal.ready_partitions))

@@ -1,5 +1,6 @@
 """Each host refuses some partitions, and with them any call that has a row of one."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 from google.rpc.status_pb2 import Status
 
-from freshet.discovery import Host, Routes
+from freshet.discovery import Host, Refusal, Routes
 from freshet.lookup import Lookup, Patience
 from freshet.node import Node
 from freshet.rows import Rows
@@ -80,3 +81,51 @@ def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader):
         host.node.close()
         each.stop(None).wait()
     assert rows.answered.all()
+
+
+@pytest.fixture
+def among(reader):
+    """Returns how to start a host that no relay calls ready, and how to tell whether hosts give all of 100 rows."""
+    table, started = reader.table("users"), []
+
+    def start(ready):
+        started.append(serve(table, ready))
+        return started[-1][1]
+
+    def answered(*hosts):
+        rows = Rows(table, np.arange(100, dtype=np.uint64))
+        routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
+        Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+        return rows.answered.all()
+
+    yield start, answered
+    for server, host in started:
+        host.node.close()
+        server.stop(None).wait()
+
+
+def test_dead_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among):
+    start, answered = among
+    alive = start(list(range(PARTITIONS)))
+    with contextlib.closing(Node("127.0.0.1:1", "host", None)) as nobody:
+        for _ in range(20):
+            dead = [Host(nobody, "europe") for _ in range(12)]
+            assert all(answered(*dead, alive) for _ in range(5))
+
+
+def test_refusing_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among):
+    start, answered = among
+    refuser = start([])
+    hosts = [Host(refuser.node, "europe") for _ in range(8)] + [start([p]) for p in range(PARTITIONS)]
+    outcomes = [answered(*hosts) for _ in range(50)]
+    assert all(outcomes[len(hosts) :])  # Each lookup that fails has heard from a host that none had asked.
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_host_that_has_refused_or_was_dead_is_asked_again_in_turn(among, silent):
+    start, answered = among
+    refuser = start([])
+    hosts = [Host(refuser.node, "europe") for _ in range(8)] + [start(list(range(PARTITIONS)))]
+    for number, host in enumerate(hosts):
+        host.refusal = Refusal(time.monotonic() - 60 + number, [], silent and host is hosts[-1])
+    assert all([answered(*hosts) for _ in range(20)][2:])
