@@ -252,18 +252,35 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 		if table.Dimension > 0 || table.Retired || m.DryRun {
 			continue
 		}
-		if err := m.changeLists(ctx, func() ([]client.Batch, error) {
-			value, err := readLayer(ctx, m.Origin, table, 0)
-			if err != nil || value == nil {
-				return nil, err
-			}
-			live, err := readLayouts(ctx, m.Origin, table)
-			return append(live.toHold(table, live.all()), live.toDescribe(table, value)...), err
-		}); err != nil {
+		saved, err := files.salvagedSeals(table)
+		if err == nil {
+			err = m.changeLists(ctx, func() ([]client.Batch, error) { return m.missingDescription(ctx, table, saved) })
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// missingDescription returns the writes that give the origin's layer 0 its layout, and its seal if that is among saved.
+func (m *importer) missingDescription(ctx context.Context, table client.Table, saved []seal) ([]client.Batch, error) {
+	value, err := readLayer(ctx, m.Origin, table, 0)
+	if err != nil || value == nil {
+		return nil, err
+	}
+	live, err := readLayouts(ctx, m.Origin, table)
+	if err != nil {
+		return nil, err
+	}
+	writes := append(live.toHold(table, live.all()), live.toDescribe(table, value)...)
+	for _, l := range live.all() {
+		if ours := sealOf(l, value); slices.Contains(saved, ours) {
+			sealing, err := m.toSeal(ctx, table, ours)
+			return append(writes, sealing...), err
+		}
+	}
+	return writes, nil
 }
 
 // checkUndescribed refuses a new entry that would vouch for weights in layer 0 other than the files' own.

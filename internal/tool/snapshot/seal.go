@@ -84,19 +84,37 @@ func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
 	if err != nil || m.publisher == nil {
 		return err
 	}
-	id := sealsID(b.table, m.ids.partitions)
-	live, err := readLayer(ctx, m.Origin, b.table, id)
+	writes, err := m.toSeal(ctx, b.table, sealOf(layouts[0], value))
 	if err != nil {
 		return err
 	}
-	ours := sealOf(layouts[0], value)
-	seals := decodeSeals(b.table.Format, live)
-	if slices.Contains(seals, ours) {
-		return nil
+	return publishInOrder(ctx, m.publisher, writes)
+}
+
+// toSeal returns the write that adds a seal, unless the origin has it.
+func (m *importer) toSeal(ctx context.Context, table client.Table, ours seal) ([]client.Batch, error) {
+	id := sealsID(table, m.ids.partitions)
+	live, err := readLayer(ctx, m.Origin, table, id)
+	seals := decodeSeals(table.Format, live)
+	if err != nil || slices.Contains(seals, ours) {
+		return nil, err
 	}
 	seals = append(seals[max(0, len(seals)-mostSeals+1):], ours)
-	_, err = patiently(ctx, m.publisher.Publish, exactLayer(b.table, id, encodeSeals(b.table.Format, seals)))
-	return err
+	return []client.Batch{exactLayer(table, id, encodeSeals(table.Format, seals))}, nil
+}
+
+// salvagedSeals returns those that a salvage has for a table. Their id depends on the partitions of the cluster that it is from.
+func (c *contents) salvagedSeals(table client.Table) ([]seal, error) {
+	id := sealsID(table, len(c.salvage.Partitions))
+	for _, s := range c.sources {
+		for _, b := range s.blocks {
+			if b.table == table && b.layer == id {
+				rows, err := b.chunks()[0].read()
+				return decodeSeals(table.Format, rows.Values), err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // noteIfUnsealed is for weights whose files do not say what their layout is. The origin may still have their seal.

@@ -84,6 +84,9 @@ class Description(Protocol):
         towers has the number of weights of each of the mirror's dense tables.
         """
 
+    def adopt(self, publisher: Publisher, towers: Mapping[Table, int], withdrawn: threading.Event) -> None:
+        """As publish, for the weights that the origin has, if they are those of the module as it was attached."""
+
 
 class Mirror:
     """Made by freshet.torch.attach or freshet.torchrec.attach. Call it from the thread that trains.
@@ -115,6 +118,7 @@ class Mirror:
         self._every, self._dense_every = every, dense_every
         self._on_published = on_published
         self._loading = initial  # until the whole model has been published once
+        self._to_adopt = [] if initial else list(layouts.values())  # An earlier release may not have described them.
         self._swept = dict.fromkeys(tables, time.monotonic())  # up to when each table has had its share of the sweep
         self._compared = 0.0  # the seconds that the thread has spent on copying, comparing and rounding
         self._closed = threading.Event()  # Once it is set, the publisher queues none of this mirror's rows.
@@ -425,7 +429,23 @@ class Mirror:
                 if weights >= _LOAD:
                     whole &= self._publish(load, flushing)
                     load, weights = [], 0
-        return (not load or self._publish(load, flushing)) and whole
+        return (not load or self._publish(load, flushing)) and whole and self._adopt()
+
+    def _adopt(self) -> bool:
+        """Reports whether that is done. A tower that never changes would otherwise stay unloadable."""
+        while self._to_adopt:
+            try:
+                self._to_adopt[-1].adopt(self._publisher, self._towers(), self._closed)
+            except TimeoutError as error:
+                _log.warning("a tower will be described again: %s", error)
+                return False
+            except ValueError as error:
+                _log.warning("rankers cannot load a tower that the cluster has: %s", error)
+            self._to_adopt.pop()
+        return True
+
+    def _towers(self) -> dict[Table, int]:
+        return {changes.table: changes.source.dimension for changes in self._layouts}
 
     def _mark_sweep(self) -> None:
         """Marks each table's next rows, as many as are due by now."""
@@ -448,7 +468,7 @@ class Mirror:
             for changes, rows, weights in taken
         ]
         self._compared += time.monotonic() - start
-        towers = {changes.table: changes.source.dimension for changes in self._layouts}
+        towers = self._towers()
         try:
             for (changes, _, _), batch in zip(taken, batches, strict=True):
                 if len(batch.ids) and batch.values is not None and changes in self._layouts:

@@ -9,7 +9,7 @@ from safetensors.torch import save_model
 from torch import nn
 
 import freshet.torch
-from freshet import FencedError, Publisher, Reader
+from freshet import FencedError, Grid, Publisher, Reader
 from freshet.local import Cluster
 from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, seals_id, seals_in
 from freshet.v1.lookup_pb2 import LookupRequest
@@ -19,7 +19,7 @@ def dense(*names):
     return [{"name": name, "format": "fp32", "dense": True} for name in names]
 
 
-TABLES = dense("resized", "frozen", "salvaged", "fenced", "late")
+TABLES = dense("resized", "frozen", "salvaged", "fenced", "late", "rounded", "foreign", "exported")
 TABLES += dense(*(prefix + way for prefix in ("", "listed_", "freed_") for way in ("mirror", "import")))
 
 
@@ -136,7 +136,6 @@ def test_a_ranker_loads_the_old_weights_until_those_of_a_new_size_come(publisher
     assert ranker.weight.equal(old.weight)
 
 
-@pytest.mark.xfail(strict=True, raises=NoSealError, reason="journal/bug-towers-left-without-a-seal.md")
 def test_a_mirror_seals_the_tower_that_the_cluster_already_has(publisher):
     tower = nn.Linear(8, 4, bias=False)
     publisher.publish("frozen", [0], tower.weight.detach().ravel())  # as an earlier release's mirror
@@ -144,7 +143,35 @@ def test_a_mirror_seals_the_tower_that_the_cluster_already_has(publisher):
     expect_a_seal(publisher, "frozen", tower)
 
 
+def test_a_mirror_seals_a_tower_that_was_rounded_to_an_earlier_grid(publisher, reader, eventually):
+    tower, ranker, table = matrix(4, 8), matrix(4, 8), publisher.table("rounded")
+    rounded = freshet.decode(table.format, Grid(2**-10).encode(table.format, [0], tower.weight.detach().view(1, -1)))
+    publisher.publish("rounded", [0], rounded[0])
+    freshet.torch.attach(publisher, [], {"rounded": tower}, initial=False).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "rounded", ranker))
+    assert np.array_equal(ranker.weight.detach().view(1, -1), rounded)
+
+
+def test_a_mirror_seals_no_other_weights_that_the_cluster_has(publisher):
+    weights = matrix(8, 4).weight.detach().ravel()
+    publisher.publish("foreign", [0], weights)
+    freshet.torch.attach(publisher, [], {"foreign": matrix(4, 8)}, initial=False).close()
+    assert np.array_equal(read(publisher, "foreign", 0), weights)
+    for id in LAYOUT_ID, seals_id(publisher.table("foreign"), publisher._partitions):
+        assert read(publisher, "foreign", id) is None
+
+
 @pytest.mark.xfail(strict=True, raises=NoSealError, reason="journal/bug-towers-left-without-a-seal.md")
+def test_a_rollback_to_an_earlier_releases_export_seals_its_tower(cluster, publisher, tmp_path):
+    tower = matrix(4, 8)
+    publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier release's mirror
+    publisher.publish("exported", [0], tower.weight.detach().ravel())
+    run(cluster, "export", "--table=exported", tmp_path / "saved")
+    freshet.torch.attach(publisher, [], {"exported": matrix(4, 8)}).close()
+    run(cluster, "import", tmp_path / "saved")
+    expect_a_seal(publisher, "exported", tower)
+
+
 def test_a_salvaged_tower_is_sealed_in_a_cluster_with_other_partitions(
     cluster, publisher, reader, eventually, tmp_path
 ):

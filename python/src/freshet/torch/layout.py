@@ -178,6 +178,13 @@ def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
     return [seal.tobytes() for seal in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
 
 
+def _coarsest_grid(weights: NDArray[np.float32]) -> Grid:
+    """Its step is the largest power of two of which all are multiples."""
+    fractions, exponents = np.frexp(weights[weights != 0])
+    digits = (fractions * 2**24).astype(np.int32)
+    return Grid(float(np.ldexp((digits & -digits).astype(np.float64), exponents - 24).min())) if len(digits) else Grid()
+
+
 class LayoutRow:
     """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the seals."""
 
@@ -190,6 +197,35 @@ class LayoutRow:
     ) -> None:
         """Returns once the origin lists the layout, and has the seal of some weights."""
         self._list(publisher, withdrawn)
+        self._first = None
+        self._seal(publisher, values, towers, withdrawn)
+
+    def adopt(self, publisher: Publisher, towers: Mapping[Table, int], withdrawn: threading.Event) -> None:
+        """Describes and seals the origin's weights, if they are those that the module was attached with."""
+        if self._first is None:
+            return
+        values = self._as_attached(self._read(publisher, withdrawn, 0), publisher.grid(self._table.name))
+        if values is not None:
+            self._list(publisher, withdrawn)
+            seals = self._read(publisher, withdrawn, seals_id(self._table, publisher._partitions))
+            if self._layout.seal(values) not in seals_in(seals):
+                self._seal(publisher, values, towers, withdrawn)
+            self._first = None
+
+    def _as_attached(self, held: NDArray[np.float32] | None, grid: Grid) -> NDArray[np.uint8] | None:
+        """Returns the bytes of some weights, if they are the module's first ones, rounded or not."""
+        if self._first is None or held is None or len(held) != self._layout.size:
+            return None
+        weights = self._first.read()
+        for each in Grid(), grid, _coarsest_grid(held):  # The table's grid may have changed since.
+            values = each.encode(self._table.format, np.zeros(1, np.uint64), weights)
+            if np.array_equal(decode(self._table.format, values)[0], held):
+                return values[0, :]
+        return None
+
+    def _seal(
+        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+    ) -> None:
         ours = _partition(self._table, 0, publisher._partitions)
         queued = sum(size for table, size in towers.items() if _partition(table, 0, publisher._partitions) == ours)
         seal, kept = self._layout.seal(values), min(max(queued // 64, _FEWEST_SEALS), _MOST_SEALS)
@@ -211,7 +247,6 @@ class LayoutRow:
             with contextlib.suppress(FencedError), publisher._open_another(_WRITER) as writer:
                 if longer := self._longer_list(publisher, withdrawn):
                     writer.submit_batch(longer).wait()
-        self._first = None
 
     def _longer_list(self, publisher: Publisher, withdrawn: threading.Event) -> Batch | None:
         """Returns the next write toward a list that has this layout and forgets no other, if any is needed."""
@@ -230,9 +265,7 @@ class LayoutRow:
         """A new entry also vouches for as many weights that hosts have already, so those must be this module's."""
         if self._first is None or held is None or len(held) != self._layout.size:
             return
-        weights = self._first.read()
-        ours = (each.encode(self._table.format, np.zeros(1, np.uint64), weights) for each in (Grid(), grid))
-        if not any(np.array_equal(decode(self._table.format, values)[0], held) for values in ours):
+        if self._as_attached(held, grid) is None:
             raise ValueError(
                 f"table {self._table.name!r} has as many weights whose layout is not known, and a ranker could load "
                 "them as this module's: attach the module while it has those weights, or import their file again, or "
