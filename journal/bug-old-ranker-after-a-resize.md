@@ -12,6 +12,7 @@ After a return to `Linear(8, 4)`, it refused the right module.
 - A layout is in that list before it leaves the first row, so none is forgotten. A list that is still in the first row is moved by the next mirror or import.
 - The first row is replaced by the weights' own writer, just before them. So a trainer that has been fenced cannot describe its successor's weights.
 - A salvage takes or leaves each row by itself, so its import then makes the first row fit the weights that the origin has.
+  At first that failed every import before an override, when the origin answers no read. Now it takes 5 s, and asks to be run again afterwards: `TestASalvagedModuleIsImportedBeforeTheOverride`.
 - This release's `load_dense` needs no list. If the first row is for another size, it loads the weights if they have its module's [seal](bug-plain-weights-under-a-layout.md).
 
 The real client of 294155b was run beside mirrors and imports that went from one size to the other and back. Once the rows had arrived, it took the right module each time, and no other.

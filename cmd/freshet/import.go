@@ -68,6 +68,12 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	for _, o := range outcomes {
+		if o.Unchecked {
+			fmt.Fprintf(os.Stderr, "freshet: warning: the origin answers no reads until its override, so the layout and seal of table %s "+
+				"were not checked against its weights: run this command again after the override\n", o.Table)
+		}
+	}
 	if outcomes[0].Salvaged {
 		outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Changed + o.Added, o.Doubtful }, c.Doubtful)
 		return errors.Join(c.reportSalvage(outcomes), leftOut)

@@ -63,6 +63,8 @@ type Outcome struct {
 	Retired bool
 	// Unsealed says that the table has held a module, and that load_dense will refuse the weights that the files gave it.
 	Unsealed bool
+	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and seal could not be fitted to its weights.
+	Unchecked bool
 }
 
 // importer is one run of an Import.

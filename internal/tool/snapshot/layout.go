@@ -11,12 +11,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
@@ -246,18 +248,48 @@ func (m *importer) describe(ctx context.Context, table client.Table, value []byt
 	return publishInOrder(ctx, m.publisher, live.toDescribe(table, value))
 }
 
+// haltPatience is how long an origin may say that it is behind its regions before it is taken to await an override.
+const haltPatience = 5 * time.Second
+
 // describeSalvaged follows a rescue, which takes or leaves each row by itself. It makes those that describe a layer 0 fit it again.
+// An origin that awaits an override takes rescues, but no reads or publishes, so then this is left to a later run.
 func (m *importer) describeSalvaged(ctx context.Context, files *contents) error {
+	halted := false
 	for _, table := range files.tables {
-		if table.Dimension > 0 || table.Retired || m.DryRun {
+		if table.Retired || m.DryRun || files.layer(table, layoutID) == nil {
 			continue
 		}
 		saved, err := files.salvagedSeals(table)
-		if err == nil {
-			err = m.changeLists(ctx, func() ([]client.Batch, error) { return m.missingDescription(ctx, table, saved) })
-		}
 		if err != nil {
 			return err
+		}
+		mend := func(ctx context.Context) error {
+			return m.changeLists(ctx, func() ([]client.Batch, error) { return m.missingDescription(ctx, table, saved) })
+		}
+		if !halted {
+			briefly, cancel := context.WithTimeout(ctx, haltPatience)
+			err = mend(briefly)
+			cancel()
+			halted = err != nil && strings.Contains(err.Error(), lineage.ErrBehind.Error())
+		}
+		if halted {
+			m.count(table, func(o *Outcome) { o.Unchecked = true })
+		} else if err != nil {
+			if err := mend(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// layer returns the block that has a layer of a dense table, or nil.
+func (c *contents) layer(table client.Table, id uint64) *block {
+	for _, s := range c.sources {
+		for _, b := range s.blocks {
+			if b.table == table && table.Dimension == 0 && b.layer == id {
+				return b
+			}
 		}
 	}
 	return nil

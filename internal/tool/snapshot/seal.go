@@ -105,16 +105,12 @@ func (m *importer) toSeal(ctx context.Context, table client.Table, ours seal) ([
 
 // salvagedSeals returns those that a salvage has for a table. Their id depends on the partitions of the cluster that it is from.
 func (c *contents) salvagedSeals(table client.Table) ([]seal, error) {
-	id := sealsID(table, len(c.salvage.Partitions))
-	for _, s := range c.sources {
-		for _, b := range s.blocks {
-			if b.table == table && b.layer == id {
-				rows, err := b.chunks()[0].read()
-				return decodeSeals(table.Format, rows.Values), err
-			}
-		}
+	b := c.layer(table, sealsID(table, len(c.salvage.Partitions)))
+	if b == nil {
+		return nil, nil
 	}
-	return nil, nil
+	rows, err := b.chunks()[0].read()
+	return decodeSeals(table.Format, rows.Values), err
 }
 
 // noteIfUnsealed is for weights whose files do not say what their layout is. The origin may still have their seal.
