@@ -347,6 +347,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A mirror or an import can succeed and leave a tower without a seal](bug-towers-left-without-a-seal.md) (open)
 - [Three more surprises in the PyTorch adapters](bug-traces-and-resized-buffers.md)
 - [TorchRec's tracker kept every lookup once its mirror was closed](bug-tracker-grows-after-close.md)
+- [A lookup spent its four tries on dead or refusing hosts, while another served the rows](bug-tries-spent-on-hosts-that-cannot-answer.md)
 - [Two finished edits between two optimizers let half an update out](bug-two-edits-between-two-optimizers.md) (open)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
