@@ -37,6 +37,7 @@ So the command can be interrupted and run again. The lone voter acknowledges not
 A member whose group is working ignores such an era, and its leader answers with a later one, to which the lone node gives way.
 
 Where a group has a leader, the same command logs the override's entry if a region is ahead or a member differs, and begins an era without that member.
+But the leader of a history that an earlier override gave up [stops leading instead](bug-given-up-history-has-a-leader.md), once a member of the later one is back.
 
 ## 4. An origin remembers a copy that is ahead of it
 

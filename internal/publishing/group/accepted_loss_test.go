@@ -103,3 +103,103 @@ func overrideAgain(t *testing.T, backupReturns bool) {
 		})
 	}
 }
+
+// The third member's volume is mounted late, so the two disks that the first override gave up have elected a leader by then.
+func TestASecondOverrideDoesNotGoBackToAGivenUpHistoryThatHasALeader(t *testing.T) {
+	for stays := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			survivor := w.machines[stays]
+			r.leadGivenUpHistory(survivor)
+			r.returnAndOverride(survivor)
+			if aside := r.counts["rows that stay aside"]; aside > 0 {
+				w.violate("%d acknowledged rows were taken back", aside)
+			}
+		})
+	}
+}
+
+// With no region to stop it, that leader acknowledges publishes. They are merged like a returning disk's.
+func TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged(t *testing.T) {
+	for stays := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			r.leadGivenUpHistory(w.machines[stays])
+			w.calm = false
+			w.run(2 * time.Second)
+			w.calm = true
+			w.run(time.Second)
+			r.returnAndOverride(w.machines[stays])
+		})
+	}
+}
+
+// The command would have the leader accept a loss, in an era to which the loading member would give way.
+func TestAnOverrideOfALeaderWaitsForAMemberThatIsLoading(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		slow := w.machines[2]
+		takes := slow.slowDownNextLoad()
+		slow.stop(0)
+		r.publish()
+		w.run(40 * time.Second) // so that it has a checkpoint
+		*takes = 10 * time.Second
+		slow.stop(0)
+		w.run(5 * time.Second)
+		p := w.leader(0).process
+		if plan := p.node.PlanOverride(p.clock(), 0, w.names...); !strings.Contains(plan.Waiting, "still loading") {
+			w.violate("%s says %q, and the leader would: %+v", slow.name, slow.process.status(0).Waiting, plan)
+		}
+	})
+}
+
+// leadGivenUpHistory starts one machine on an empty folder, and the others on those that an override has given up.
+func (r *rescues) leadGivenUpHistory(emptied *machine) {
+	r.restoreAndOverride()
+	returning := map[*machine]*disk.Memory{}
+	for _, m := range r.machines {
+		returning[m] = r.shelves[m][0]
+	}
+	returning[emptied] = disk.NewMemory()
+	r.changeDisks(returning)
+	r.awaitWhole()
+}
+
+// returnAndOverride puts a machine back on the folder that followed the first override, and expects the group to go on from that.
+func (r *rescues) returnAndOverride(survivor *machine) {
+	r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
+	r.run(10 * time.Second)
+	var outcomes []string
+	for range 100 { // as the command does, until nothing is left to do
+		outcomes = append(outcomes, r.overrideAsOperator(0)...)
+		r.run(100 * time.Millisecond)
+	}
+	if len(outcomes) != 2 || !strings.HasPrefix(outcomes[1], survivor.name+" goes on") {
+		r.violate("%s has followed the first override, and the second did %q", survivor.name, outcomes)
+	}
+	r.awaitWhole()
+	r.checkRows(r.leader(0), r.merge())
+}
+
+// restoreAndOverride loses two seconds of publishes to a restore, accepts that, and publishes for as long again.
+func (r *rescues) restoreAndOverride() {
+	backups := map[*machine]*disk.Memory{}
+	for _, m := range r.machines {
+		backups[m] = m.folder.Clone()
+	}
+	r.publish()
+	r.run(2 * time.Second)
+	r.calm = true
+	r.changeDisks(backups)
+	r.awaitWhole()
+	r.leader(0).process.node.RecordOverride(0)
+	r.calm = false
+	r.run(2 * time.Second)
+	r.calm = true
+	r.run(time.Second)
+}
+
+// On this seed the only member of the later history is a learner, so the other two could elect a leader again without it.
+func TestAGivenUpHistoryGivesWayToALearner(t *testing.T) {
+	w := newWorld(327, 4, 1)
+	if err := w.play(w.disasters); err != nil {
+		t.Error(err)
+	}
+}

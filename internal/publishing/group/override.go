@@ -46,10 +46,10 @@ func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Pla
 	case m.raft == nil:
 		return Plan{Waiting: "it is writing to its disk, or loading from it"}
 	}
+	if waiting := g.awaitedForOverride(now); waiting != "" {
+		return Plan{Waiting: waiting}
+	}
 	for _, node := range n.options.Nodes {
-		if at, said := g.busyAt[node]; said && now-at < absence {
-			return Plan{Waiting: fmt.Sprintf("%s is still loading or saving its rows", node)}
-		}
 		if node != g.name() && slices.Contains(reached, node) && !g.up(now, node) {
 			return Plan{Waiting: fmt.Sprintf("%s is running, but does not answer this node: mend the network between them, or stop one", node)}
 		}
@@ -70,11 +70,25 @@ func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Pla
 	return Plan{Action: action + "; the other seats start empty"}
 }
 
+// awaitedForOverride says which node cannot tell yet what its folder holds, if one cannot.
+func (g *group) awaitedForOverride(now time.Duration) (waiting string) {
+	for _, node := range g.node.options.Nodes {
+		if at, said := g.busyAt[node]; said && now-at < absence {
+			return fmt.Sprintf("%s is still loading or saving its rows", node)
+		}
+	}
+	return ""
+}
+
 func (m *member) planAsLeader(now time.Duration) Plan {
 	plan := Plan{Leading: true}
 	switch outsiders := m.outsiders(now); {
 	case m.override != nil || m.latestRoster().Era != m.roster.Era:
 		plan.Waiting = "an override is on its way into its log"
+	case m.awaitedForOverride(now) != "":
+		plan.Waiting = m.awaitedForOverride(now)
+	case m.laterOverridden(now) != "":
+		plan.Action = fmt.Sprintf("stops leading, since %s has followed an override that its own log lacks", m.laterOverridden(now))
 	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
 	case m.roster.voters() < 2: // the era of a lone voter is an override's already
 	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
@@ -94,9 +108,12 @@ func (n *Node) Override(now time.Duration, group int, reached ...string) (outcom
 		return ""
 	}
 	m := n.groups[group].member
-	if !plan.Leading {
+	switch later := m.laterOverridden(now); {
+	case !plan.Leading:
 		m.goAlone(now)
-	} else if m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)) {
+	case later != "":
+		m.giveWay(now, m.answers[later].Roster)
+	case m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)):
 		return ""
 	}
 	m.log.Warn("overridden by an operator", "outcome", plan.Action)
@@ -125,11 +142,37 @@ func (m *member) betterSurvivor(now time.Duration) string {
 // handicap counts the nodes that are up and of another history, so that two members which agree outrank one that differs from both.
 // But a history that a working group's override has gone on without comes last: a second override must not reverse the first.
 func (m *member) handicap(now time.Duration) int {
-	differing := len(m.differing(now))
-	if m.known.voters() > 1 && m.latestRoster().Era < m.known.Era {
+	differing, newest := len(m.differing(now)), m.known
+	// A member that has just lost its leader has yet to believe the eras that it was told of meanwhile.
+	for _, node := range m.node.options.Nodes {
+		if m.up(now, node) && m.answers[node].Roster.Era > newest.Era && !m.working(now) {
+			newest = m.answers[node].Roster
+		}
+	}
+	if newest.voters() > 1 && m.latestRoster().Era < newest.Era {
 		return differing + len(m.node.options.Nodes)
 	}
 	return differing
+}
+
+// laterOverridden names an outsider whose log has a later era than this member's, with two voters. A leader would have
+// a handicap against it, but a working group believes no such roster by itself.
+func (m *member) laterOverridden(now time.Duration) string {
+	for _, node := range m.outsiders(now) {
+		if a := m.answers[node]; a.Roster.Era > m.roster.Era && a.Roster.voters() > 1 && a.Differing < len(m.node.options.Nodes) {
+			return node
+		}
+	}
+	return ""
+}
+
+// giveWay leaves a leader as if it had heard of a later roster before it was admitted.
+// Its follower cannot elect another alone, so the override goes on as in any group without a leader.
+func (m *member) giveWay(now time.Duration, later roster) {
+	m.learn(later)
+	m.admitted = false
+	m.restart(nil)
+	m.reconsider(now)
 }
 
 // companions names the members that can keep their data, because this member holds all that they have committed.

@@ -187,6 +187,8 @@ func (g *group) reconsider(now time.Duration) {
 	case m == nil:
 	case !g.known.has(m.id) || m.roster.Era < g.known.Era && g.differsFromLeader(now):
 		waiting = m.leave(now)
+	case !m.admitted && m.laterOverridden(now) != "": // it may be a learner, of which a survey takes no notice
+		waiting = differsFrom([]string{m.laterOverridden(now)})
 	default:
 		waiting = m.seekAdmission()
 	}
