@@ -125,7 +125,7 @@ func termEntry(afterRestart bool) []byte {
 
 func (o *origin) overrideEntry(group int) []byte {
 	o.checking.overridden[group].Store(true)
-	return ledger.OverrideEntry(time.Now(), ledger.TermID(rand.Uint64(), true), o.ledgers[group].Refusals().LostEra())
+	return o.ledgers[group].OverrideEntry(time.Now(), ledger.TermID(rand.Uint64(), true), o.ledgers[group].Refusals().LostEra())
 }
 
 // AcceptLoss is part of the MembershipService.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -20,6 +21,10 @@ const (
 	rewritesRows
 )
 
+// flagBits is the flags' part of their word. The rest has the low bits of the last write that was known to be committed,
+// or is zero. An earlier release ignores that, and would refuse a longer entry.
+const flagBits = 8
+
 // maxLostEras is how many eras one override can skip. The era to get above is a relay's
 // word, and a version has room for only 1,844. A region that is further ahead needs another override.
 const maxLostEras = 8
@@ -34,6 +39,22 @@ func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 		entry = binary.LittleEndian.AppendUint64(entry, word)
 	}
 	return entry
+}
+
+// OverrideEntry is the function of that name, with the last write that this ledger has applied. It is safe for concurrent use.
+func (l *Ledger) OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
+	entry := OverrideEntry(wall, id, lostEra)
+	flags := entry[len(entry)-8:]
+	binary.LittleEndian.PutUint64(flags, binary.LittleEndian.Uint64(flags)|uint64(l.currentChanges().Written)<<flagBits)
+	return entry
+}
+
+// committedIn returns the highest version, up to the last write, that has the low bits in an override's word of flags.
+func committedIn(flags uint64, written row.Version) row.Version {
+	if flags>>flagBits == 0 {
+		return 0
+	}
+	return written - min(written, (written-row.Version(flags>>flagBits))<<flagBits>>flagBits)
 }
 
 func (l *Ledger) override(body []byte) (uint64, error) {
@@ -63,6 +84,7 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
+	changed.CommittedBeforeOverride = committedIn(flags, changed.Written)
 	l.setChanges(changed)
 	l.written.begin(changed.Written)
 	l.deleted.begin(changed.Deleted)

@@ -76,6 +76,8 @@ type changes struct {
 	Written, Deleted row.Version
 	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
 	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
+	// CommittedBeforeOverride is the last write that the last override's author knew to be committed, or zero.
+	CommittedBeforeOverride row.Version `json:",omitempty"`
 	// Rewritten is the last override since which no publish has left alone a row that still has the override's version.
 	Rewritten row.Version `json:",omitempty"`
 	// Rescues covers the versions that rescues gave. Such a version says when a row came back, and not how new it is.
@@ -246,7 +248,7 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 	value, changed, exact := c.lastChange(rows, rows.Existing(table), salvaged.Key)
 	// outdatesTail says that the salvaged row is newer than a change, even one after the fork.
 	outdatesTail := func(changed row.Version) bool {
-		return changed <= deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork)
+		return changed <= c.deposedUpTo(rows.History, fork) && wasWrittenAfter(salvaged.Version, fork)
 	}
 	if !exact && changed > fork {
 		record := &l.written
@@ -266,7 +268,7 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Verdict = Same
-		judgement.ChangedBack = changed <= deposedUpTo(rows.History, fork) &&
+		judgement.ChangedBack = changed <= c.deposedUpTo(rows.History, fork) &&
 			(wasWrittenAfter(salvaged.Version, fork) || salvaged.Deleted() && salvaged.Version > fork)
 	case salvaged.Deleted() && salvaged.Version <= fork:
 		judgement.Verdict = Superseded // the group has that delete, so its row is the later
@@ -313,8 +315,9 @@ func isLater(version, other row.Version) bool {
 //
 // The survivor of an override is often a leader that was cut off. Its log ends in publishes that nobody acknowledged, and
 // the override applies them. If the other history elected a leader at the fork, all that it wrote since is newer than those.
-func deposedUpTo(h history.History, fork row.Version) row.Version {
-	if last := h.TermOf(h.Restamped).After; fork != 0 && last > fork && h.TermOf(last) == h.TermOf(fork) {
+// But one that lacks a committed write began from a backup, and what it wrote may be older rows that it had rescued.
+func (c changes) deposedUpTo(h history.History, fork row.Version) row.Version {
+	if last := h.TermOf(h.Restamped).After; fork != 0 && last > fork && c.CommittedBeforeOverride <= fork && h.TermOf(last) == h.TermOf(fork) {
 		return last
 	}
 	return fork

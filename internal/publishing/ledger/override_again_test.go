@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// verdictAfterRestart judges a state of row 1.
+func (f fixture) verdictAfterRestart(version row.Version, value byte, from history.Position) Verdict {
+	f.t.Helper()
+	var image bytes.Buffer
+	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+		f.t.Fatal(err)
+	}
+	judged, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version, Value: []byte{value, 0, 0, 0}}}, from)
+	if !ok {
+		f.t.Fatal("no view")
+	}
+	return judged[0].Verdict
+}
+
+// The origin was restored from a backup, rescued the row's second value, and fed that to a region under a late version.
+// Then the folders with the third value were found, and overridden. A deposed leader's log looks the same, but for what was committed.
+func TestARowThatABackupHadRescuedDoesNotOverwriteACommittedOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		committed bool
+		want      Verdict
+	}{"committed": {true, Doubtful}, "control: a deposed leader's tail": {false, Lost}} {
+		t.Run(name, func(t *testing.T) {
+			for _, earlierOverrides := range []int{0, 20} {
+				f := newFixture(t)
+				for id := range uint64(earlierOverrides) {
+					f.mustApply(OverrideEntry(noon, 100+id, 0), nil)
+				}
+				f.mustApply(TermEntry(3), nil)
+				fork := f.mustApply(changeOfRow(noon, 1, 1))
+				rescuedAt := fork.Next(noon.Add(time.Minute))
+				restored := f.history.Begin(history.Term{ID: 5, After: fork}).At(rescuedAt)
+				override := f.OverrideEntry(anHourLater, 7, 0)
+				f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
+				f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
+				if c.committed {
+					override = f.OverrideEntry(anHourLater, 7, 0)
+				}
+				f.mustApply(override, nil)
+				if got := f.verdictAfterRestart(rescuedAt, 2, restored); got != c.want {
+					t.Errorf("after %d earlier overrides: got %v, want %v", earlierOverrides, got, c.want)
+				}
+			}
+		})
+	}
+}
