@@ -39,12 +39,12 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		some := &freshetv1.RescueRequest{
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, TakeDoubtful: request.TakeDoubtful, DryRun: request.DryRun,
-			UnsureFrom: request.UnsureFrom, Guessed: request.Guessed, Absent: request.Absent,
+			UnsureFrom: request.UnsureFrom, Guessed: request.Guessed, Absent: request.Absent, Restamped: request.Restamped,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
 		}
-		some.Checksum = batch.RescueChecksum(some)
+		batch.SumRescue(some)
 		if !part.Matches(rows) || !slices.EqualFunc(some.Versions, part.Rows, func(version uint64, i int) bool { return version == request.Versions[i] }) {
 			return nil, errOwnCopyDamaged
 		}

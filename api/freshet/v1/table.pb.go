@@ -408,9 +408,13 @@ type RescueRequest struct {
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A request that has this has no rows. An origin of an earlier release ignores it.
-	Forgotten     *RescueRequest_Forgotten `protobuf:"bytes,16,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forgotten *RescueRequest_Forgotten `protobuf:"bytes,16,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The version that the last override of the salvaged copies' history gave to all rows, or 0.
+	Restamped uint64 `protobuf:"fixed64,17,opt,name=restamped,proto3" json:"restamped,omitempty"`
+	// The XXH3 of the request's checksum and restamped, as little-endian words. It is 0 if either is.
+	RestampedChecksum uint64 `protobuf:"fixed64,18,opt,name=restamped_checksum,json=restampedChecksum,proto3" json:"restamped_checksum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RescueRequest) Reset() {
@@ -553,6 +557,20 @@ func (x *RescueRequest) GetForgotten() *RescueRequest_Forgotten {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *RescueRequest) GetRestamped() uint64 {
+	if x != nil {
+		return x.Restamped
+	}
+	return 0
+}
+
+func (x *RescueRequest) GetRestampedChecksum() uint64 {
+	if x != nil {
+		return x.RestampedChecksum
+	}
+	return 0
 }
 
 // RescueResponse counts the rows by what became of them.
@@ -1063,7 +1081,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\x9a\x05\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xe7\x05\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1082,7 +1100,9 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12A\n" +
-	"\tforgotten\x18\x10 \x01(\v2#.freshet.v1.RescueRequest.ForgottenR\tforgotten\x1a,\n" +
+	"\tforgotten\x18\x10 \x01(\v2#.freshet.v1.RescueRequest.ForgottenR\tforgotten\x12\x1c\n" +
+	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12-\n" +
+	"\x12restamped_checksum\x18\x12 \x01(\x06R\x11restampedChecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x1at\n" +

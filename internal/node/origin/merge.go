@@ -139,8 +139,9 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 		request := &freshetv1.RescueRequest{
 			Table: table, Group: uint32(number), Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Versions: versions,
 			Terms: terms, Highest: uint64(position.Highest), FromLog: true, UnsureFrom: uint64(from.UnsureFrom), Guessed: from.Guessed(),
+			Restamped: uint64(position.Restamped),
 		}
-		request.Checksum = batch.RescueChecksum(request)
+		batch.SumRescue(request)
 		for i, version := range versions {
 			rows.CheckLeaving(rows.Table(b.Table), row.Row{Key: b.Table.Key(b.ID(i)), Version: row.Version(version), Value: b.Value(i)})
 		}

@@ -134,7 +134,7 @@ func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, salvag
 
 // positionOf returns how far the salvaged copies had got, and by which history.
 func positionOf(request *freshetv1.RescueRequest) history.Position {
-	from := history.Position{Highest: row.Version(request.Highest)}
+	from := history.Position{History: history.History{Restamped: row.Version(request.Restamped)}, Highest: row.Version(request.Highest)}
 	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
 		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
 	}

@@ -56,13 +56,27 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 
 // RescueIntact reports whether a rescue passes its checksum, or has none.
 func RescueIntact(r *freshetv1.RescueRequest) bool {
-	return r.Checksum == 0 || r.Checksum == RescueChecksum(r) && (r.Forgotten == nil || r.Forgotten.Checksum == forgottenChecksum(r))
+	return r.Checksum == 0 || r.Checksum == RescueChecksum(r) && r.RestampedChecksum == restampedChecksum(r) &&
+		(r.Forgotten == nil || r.Forgotten.Checksum == forgottenChecksum(r))
+}
+
+// SumRescue gives a rescue its checksums. A field that an earlier release ignores has one of its own.
+func SumRescue(r *freshetv1.RescueRequest) {
+	r.Checksum = RescueChecksum(r)
+	r.RestampedChecksum = restampedChecksum(r)
+}
+
+func restampedChecksum(r *freshetv1.RescueRequest) uint64 {
+	if r.Restamped == 0 {
+		return 0
+	}
+	return hashWords([]uint64{r.Checksum, r.Restamped})
 }
 
 // SetForgotten completes a rescue that has no rows, and gives it its checksums.
 func SetForgotten(r *freshetv1.RescueRequest, partition uint32, upTo uint64, settled bool) {
 	r.Forgotten = &freshetv1.RescueRequest_Forgotten{Partition: partition, UpTo: upTo, Settled: settled}
-	r.Checksum = RescueChecksum(r)
+	SumRescue(r)
 	r.Forgotten.Checksum = forgottenChecksum(r)
 }
 

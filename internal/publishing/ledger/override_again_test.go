@@ -55,3 +55,38 @@ func TestARowThatABackupHadRescuedDoesNotOverwriteACommittedOne(t *testing.T) {
 		})
 	}
 }
+
+// The origin was restored and overridden, and a region followed. Then it went back to the folders from before the restore,
+// and was overridden again. The region has the backup's value of the row, under the first override's version.
+func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		// before and after say whether the region's history issued a version before its override, and wrote the row after it.
+		before, after bool
+		want          Verdict
+	}{
+		"only restamped":                   {want: Superseded},
+		"written after the override":       {after: true, want: Doubtful},
+		"perhaps written ahead of it, too": {before: true, want: Doubtful},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustApply(TermEntry(3), nil)
+			last := f.mustApply(changeOfRow(noon, 1, 1))
+			lost := f.history
+			if c.before {
+				lost, last = lost.Begin(history.Term{ID: 5, After: last}), last.Next(noon.Add(time.Minute))
+			}
+			lost = lost.Begin(history.Term{ID: 6, After: last})
+			lost.Restamped = last.NextEra(noon.Add(time.Minute))
+			version, highest := lost.Restamped, lost.Restamped.Next(noon.Add(2*time.Minute))
+			if c.after {
+				version = highest
+			}
+			f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
+			f.mustApply(f.OverrideEntry(anHourLater, 8, 1), nil)
+			if got := f.verdictAfterRestart(version, 1, lost.At(highest)); got != c.want {
+				t.Errorf("got %v, want %v", got, c.want)
+			}
+		})
+	}
+}

@@ -231,6 +231,9 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			judgements[n].MayBeFenced = c.Fenced > forks[i] && rows.Restamped <= forks[i]
 			judgements[n].FencedBeforeOverride = c.FencedBeforeOverride > forks[i]
 		}
+		if judgements[n].Verdict == Doubtful && isOnlyRestamped(r, from, forks[i]) {
+			judgements[n].Verdict = Superseded
+		}
 		held.RUnlock()
 		// A new cluster's versions are all later, though its rows may be from an older export.
 		if from.Highest == 0 && judgements[n].Verdict == Superseded {
@@ -321,6 +324,12 @@ func (c changes) deposedUpTo(h history.History, fork row.Version) row.Version {
 		return last
 	}
 	return fork
+}
+
+// isOnlyRestamped reports whether a salvaged row is as it was at the fork: it has the version of an override that came straight after.
+func isOnlyRestamped(salvaged row.Row, from history.Position, fork row.Version) bool {
+	term := from.TermOf(from.Restamped)
+	return !salvaged.Deleted() && salvaged.Version == from.Restamped && fork != 0 && term != history.Term{} && term.After <= fork
 }
 
 // wasWrittenAfter reports whether a salvaged version came after the fork, and with no override in between,

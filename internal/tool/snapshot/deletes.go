@@ -192,7 +192,7 @@ func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, 
 	for _, deleted := range deletes {
 		request.Deletes, request.Versions = append(request.Deletes, deleted.ID), append(request.Versions, deleted.Version)
 	}
-	request.Checksum = batch.RescueChecksum(request)
+	batch.SumRescue(request)
 	if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: deletes}).total() || !intact() {
 		return nil, errFlipped
 	}

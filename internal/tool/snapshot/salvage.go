@@ -92,7 +92,7 @@ func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest
 	request.UnsureFrom, request.Guessed = uint64(salvage.Partitions[s.partition].UnsureFrom), salvage.Partitions[s.partition].Guessed
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		position := salvage.Partitions[s.partition].Position
-		request.Highest = uint64(position.Highest)
+		request.Highest, request.Restamped = uint64(position.Highest), uint64(position.Restamped)
 		for _, term := range position.Terms {
 			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
 		}
@@ -104,7 +104,7 @@ func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest
 func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileRows) error {
 	request := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition})
 	request.Ids, request.Versions, request.Values = rows.IDs, rows.versions, rows.Values
-	request.Checksum = batch.RescueChecksum(request)
+	batch.SumRescue(request)
 	if err := rows.check(); err != nil {
 		return err
 	}
