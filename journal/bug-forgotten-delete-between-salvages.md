@@ -18,3 +18,4 @@ It is in doubt instead if that copy left rows of the table in doubt, if its drop
 `RescueRequest` has a new field. An earlier release ignores it, and skips the entry.
 
 **Left.** Nothing is recorded by an import that was interrupted and not run again, or whose tool or origin is of an earlier release. After such a one, salvage the folders together.
+An interrupted import has lost nothing, though. An older salvage then adds those rows as if it had come first, and the newer one's import and `redelete` take them out again: `TestANewerCopyDeletesTheRowsThatAnOlderOneAddedBeforeItWasOffered`. That was run on real processes too.

@@ -19,3 +19,4 @@ So status has the warning `override_unfinished` for as long as any copy is of an
 **A host that returns during the steps.** Status cannot wait for one that is cut off. If it came back as the salvage began, its folder could be read half full and deleted whole, as above. That was found by reading the steps.
 So step 4 now renames each folder first. A node writes only to the names `set-aside-N`, and a write that the renaming interrupts is made again, so later partitions go to a new folder, which status names and step 6 leaves.
 A [second salvage](bug-second-salvage.md) then merges those. `TestAFolderThatWasRenamedForASalvageTakesNoMoreRows` shows what the steps rest on. Nothing makes an operator rename.
+On real processes a paused host, and a stopped one, came back with rows that no relay had, and its folder was renamed while it was filling. Two rounds of the steps brought back every row and every delete.

@@ -52,3 +52,16 @@ func TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped(t *testing.T) {
 		})
 	}
 }
+
+// The newer copy's import was interrupted, and recorded nothing. So the older copy has added a row that the newer merely lacks.
+func TestANewerCopyDeletesTheRowsThatAnOlderOneAddedBeforeItWasOffered(t *testing.T) {
+	o := newOverridden(t)
+	added := row.Row{Key: table.Key(3), Version: o.lost.Highest - 1}
+	o.mustApply(SourcesEntry(o.version, table, []row.Row{added}, o.lost.At(added.Version)), nil)
+	entry, err := changeOfRow(anHourLater, 3, 5)
+	o.mustApply(AsRescue(entry, o.version), err)
+	got, ok := o.View().Judge(table, []row.Row{{Key: added.Key, Version: o.lost.Highest}}, o.lost)
+	if !ok || got[0].OfAbsence().Verdict != Lost {
+		t.Errorf("the row would stay: %+v, %v", got, ok)
+	}
+}
