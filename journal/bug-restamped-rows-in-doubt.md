@@ -2,12 +2,13 @@
 
 **How it showed.** The origin was restored and overridden, and the trainer went on. Then all three nodes went back to their folders from before the restore, which had rows that no region had been sent.
 After a second override, every row in which the regions differed was in doubt. No trainer had run since, so the guide allowed `--doubtful take`, and 600 rows went back to older values. `keep` would have lost what the trainer wrote between the overrides.
+`redelete --doubtful take` also deleted 243 rows that nobody had deleted: the regions had tombstones for the rows that the first override had taken from them.
 
 **Found by.** A tester of the rescues.
 
 **Cause.** The first override had given the backup's rows a new version, so in the regions' salvage they all looked as if they had changed after the fork.
 
-**Fix.** A rescue says which version its history's last override gave. If that override came straight after the fork, a row which still has its version is as it was at the fork. It is `NEWER AT THE ORIGIN`, whatever `--doubtful` says (`isOnlyRestamped` in [`ledger/rescue.go`](../internal/publishing/ledger/rescue.go)).
+**Fix.** A rescue says which version its history's last override gave. If that override came straight after the fork, a row or tombstone which still has its version is as it was at the fork. It is `NEWER AT THE ORIGIN`, whatever `--doubtful` says (`isOnlyRestamped` in [`ledger/rescue.go`](../internal/publishing/ledger/rescue.go)).
 
 **Test.** `TestARowThatALostOverrideOnlyRestampedIsNotInDoubt`. On real processes, `take` had left 50 of 100 rows older, and now leaves none.
 

@@ -10,14 +10,18 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// verdictAfterRestart judges a state of row 1.
+// verdictAfterRestart judges a state of row 1. A value of zero is a delete.
 func (f fixture) verdictAfterRestart(version row.Version, value byte, from history.Position) Verdict {
 	f.t.Helper()
 	var image bytes.Buffer
 	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
 		f.t.Fatal(err)
 	}
-	judged, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version, Value: []byte{value, 0, 0, 0}}}, from)
+	salvaged := row.Row{Key: table.Key(1), Version: version}
+	if value != 0 {
+		salvaged.Value = []byte{value, 0, 0, 0}
+	}
+	judged, ok := f.View().Judge(table, []row.Row{salvaged}, from)
 	if !ok {
 		f.t.Fatal("no view")
 	}
@@ -84,8 +88,10 @@ func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
 			}
 			f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
 			f.mustApply(f.OverrideEntry(anHourLater, 8, 1), nil)
-			if got := f.verdictAfterRestart(version, 1, lost.At(highest)); got != c.want {
-				t.Errorf("got %v, want %v", got, c.want)
+			for value := range byte(2) {
+				if got := f.verdictAfterRestart(version, value, lost.At(highest)); got != c.want {
+					t.Errorf("value %d: got %v, want %v", value, got, c.want)
+				}
 			}
 		})
 	}

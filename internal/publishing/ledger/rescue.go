@@ -327,9 +327,10 @@ func (c changes) deposedUpTo(h history.History, fork row.Version) row.Version {
 }
 
 // isOnlyRestamped reports whether a salvaged row is as it was at the fork: it has the version of an override that came straight after.
+// That goes for a tombstone too, which a region gives to each row that the override has taken from it.
 func isOnlyRestamped(salvaged row.Row, from history.Position, fork row.Version) bool {
 	term := from.TermOf(from.Restamped)
-	return !salvaged.Deleted() && salvaged.Version == from.Restamped && fork != 0 && term != history.Term{} && term.After <= fork
+	return salvaged.Version == from.Restamped && fork != 0 && term != history.Term{} && term.After <= fork
 }
 
 // wasWrittenAfter reports whether a salvaged version came after the fork, and with no override in between,
