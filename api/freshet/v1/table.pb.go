@@ -986,6 +986,7 @@ type RescueRequest_Forgotten struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// A row of this version or an earlier one, which the copies lacked, had been deleted. No older copy may bring it back.
+	// For another cluster's rows it is the last delete that the copies knew of, and such rows are only put in doubt.
 	UpTo uint64 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// No row was left in doubt. Otherwise an older copy's rows are in doubt too.
 	Settled bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`

@@ -31,6 +31,9 @@ type Forgotten struct {
 	From history.Position
 	// Settled says that none of the rows was left in doubt, and that UpTo is known to have been published.
 	Settled bool
+	// Foreign says that the copy is of another cluster, and From is zero. UpTo is then its last delete, with a tombstone or not:
+	// the group has no record of either kind. It bears only on other such copies, whose history the group cannot tell.
+	Foreign bool `json:",omitempty"`
 }
 
 // ForgottenEntry returns the entry that records f, or nil if the group has every delete that the copy had forgotten.
@@ -43,9 +46,10 @@ func (v View) ForgottenEntry(f Forgotten) (entry []byte, ok bool) {
 		rows := held.Partition.Rows
 		fork = history.LastShared(f.From, rows.History.At(rows.Frontier))
 	})
-	if !ok || f.UpTo <= fork || f.From.Highest == 0 {
+	if !ok || f.UpTo <= fork {
 		return nil, ok
 	}
+	f.Foreign = f.From.Highest == 0
 	f.From = f.From.Since(fork)
 	text, _ := json.Marshal(f) // it has only numbers
 	return append([]byte{kindForgotten}, text...), true
@@ -85,8 +89,11 @@ func (d *forgottenDeletes) add(f Forgotten) {
 	if d.of[at] == nil {
 		d.order = append(d.order, at)
 	}
+	if i := slices.IndexFunc(d.of[at], func(old Forgotten) bool { return old.Foreign }); i >= 0 && f.Foreign {
+		f.UpTo = max(f.UpTo, d.of[at][i].UpTo)
+	}
 	kept := append(slices.DeleteFunc(slices.Clone(d.of[at]), func(old Forgotten) bool {
-		return old.From.Highest != 0 && old.UpTo <= min(f.UpTo, history.LastShared(old.From, f.From)) && (f.Settled || !old.Settled)
+		return old.Foreign && f.Foreign || old.From.Highest != 0 && old.UpTo <= min(f.UpTo, history.LastShared(old.From, f.From)) && (f.Settled || !old.Settled)
 	}), f)
 	if len(kept) > maxForgotten {
 		kept[1] = Forgotten{Table: f.Table, Partition: f.Partition, UpTo: max(kept[0].UpTo, kept[1].UpTo)}
@@ -114,12 +121,19 @@ func (d *forgottenDeletes) load(saved []Forgotten) {
 }
 
 // outlived says up to which versions a history's rows would have come back already, or may have, if they had not been deleted.
-type outlived struct{ surely, perhaps row.Version }
+// foreign is the last delete that a copy of another cluster knew of, if the rows are such a copy's too.
+type outlived struct{ surely, perhaps, foreign row.Version }
 
 func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from history.Position) (o outlived) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, f := range d.of[tablePartition{table, p}] {
+		if f.Foreign {
+			if from.Highest == 0 {
+				o.foreign = f.UpTo
+			}
+			continue
+		}
 		upTo := f.UpTo
 		if f.From.Highest != 0 {
 			upTo = min(upTo, history.LastShared(from, f.From))
@@ -140,6 +154,8 @@ func (o outlived) weigh(salvaged row.Row, judged Judgement) Verdict {
 	case salvaged.Version <= o.surely:
 		return Superseded
 	case salvaged.Version <= o.perhaps:
+		return Doubtful
+	case o.foreign != 0 && (salvaged.Version <= o.foreign || salvaged.Version.Era() != o.foreign.Era()): // an override may have raised it
 		return Doubtful
 	}
 	return judged.Verdict

@@ -12,7 +12,7 @@ import (
 func TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped(t *testing.T) {
 	offer := func(o overridden, from history.Position, upTo row.Version, settled bool) {
 		for p := range o.copies {
-			entry, ok := o.View().ForgottenEntry(Forgotten{table, partition.ID(p * shape.Groups), upTo, from, settled})
+			entry, ok := o.View().ForgottenEntry(Forgotten{Table: table, Partition: partition.ID(p * shape.Groups), UpTo: upTo, From: from, Settled: settled})
 			if !ok {
 				o.t.Fatal("no view")
 			}
@@ -63,5 +63,25 @@ func TestANewerCopyDeletesTheRowsThatAnOlderOneAddedBeforeItWasOffered(t *testin
 	got, ok := o.View().Judge(table, []row.Row{{Key: added.Key, Version: o.lost.Highest}}, o.lost)
 	if !ok || got[0].OfAbsence().Verdict != Lost {
 		t.Errorf("the row would stay: %+v, %v", got, ok)
+	}
+}
+
+// A new cluster was loaded from a salvage whose last delete is known. It lacks the row that a second salvage has.
+func TestASecondSalvageOfAnotherClusterAddsNoRowThatTheFirstMayHaveDeleted(t *testing.T) {
+	o := newOverridden(t)
+	deleted := o.lost.Highest
+	for again := range row.Version(2 * maxForgotten) {
+		for p := range o.copies {
+			if entry, _ := o.View().ForgottenEntry(Forgotten{Table: table, Partition: partition.ID(p), UpTo: deleted - again}); entry != nil {
+				o.mustApply(entry, nil)
+			}
+		}
+	}
+	o.expectVerdicts(Lost, Lost, Lost, Lost) // of the cluster's own lost history
+	for version, want := range map[row.Version]Verdict{deleted - 1: Doubtful, deleted + 1: Lost, deleted.NextEra(noon): Doubtful} {
+		salvaged := row.Row{Key: table.Key(3), Version: version, Value: []byte{5, 0, 0, 0}}
+		if got, ok := o.View().Judge(table, []row.Row{salvaged}, history.Position{}); !ok || got[0].Verdict != want {
+			t.Errorf("at version %d: got %+v, want %v", version, got, want)
+		}
 	}
 }

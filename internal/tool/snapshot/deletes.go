@@ -17,6 +17,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -126,7 +127,12 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 // reportForgotten tells the origin that a slice's rows have all been offered, so that an older salvage adds none that this one lacks.
 func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
 	request := m.newRescue(salvage, s)
-	if m.Redelete || request.DryRun || request.Guessed || request.Highest == 0 || deletes.Forgotten == 0 {
+	switch {
+	case m.Redelete || request.DryRun:
+		return nil
+	case !salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())):
+		return m.reportForeignDeletes(ctx, salvage, s, deletes, intact)
+	case request.Guessed || request.Highest == 0 || deletes.Forgotten == 0:
 		return nil
 	}
 	settled := request.UnsureFrom == 0 || deletes.Forgotten < request.UnsureFrom
@@ -137,6 +143,32 @@ func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slic
 	}
 	_, err := patiently(ctx, m.Origin.Rescue, request)
 	return err
+}
+
+// reportForeignDeletes is reportForgotten for a salvage of another cluster, whose tombstones leave no trace at the origin either.
+func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
+	lastDelete := func() uint64 {
+		last := deletes.Forgotten
+		for _, tombstone := range deletes.Tombstones {
+			last = max(last, tombstone.Version)
+		}
+		return last
+	}
+	last, partitions := lastDelete(), m.Origin.Partitions()
+	for p := range partitions {
+		if last == 0 || partitions == len(salvage.Partitions) && p != s.partition {
+			continue
+		}
+		request := m.newRescue(salvage, s)
+		batch.SetForgotten(request, uint32(p), last, false)
+		if request.Forgotten.UpTo != lastDelete() || !intact() {
+			return errFlipped
+		}
+		if _, err := patiently(ctx, m.Origin.Rescue, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
