@@ -227,6 +227,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
+- [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [After a loss of power, nothing was published while each region lacked a relay](bug-each-region-lacks-a-relay.md)
@@ -255,6 +256,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
+- [A second override went back to a history that the first had given up, if that had a leader](bug-given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
@@ -313,7 +315,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
+- [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](bug-rescued-row-passes-for-a-later-write.md)
 - [After TorchRec's `reshard`, steps succeeded while no table was published](bug-reshard-stops-publishing.md)
+- [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](bug-restamped-rows-in-doubt.md)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)
@@ -327,6 +331,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
 - [A second override went back to the history that the first had given up](bug-second-override-reverses-the-first.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
+- [In a new cluster, a second salvage brought back rows that the first knew to be deleted](bug-second-salvage-into-a-new-cluster.md)
 - [A second salvage could not be judged against the first](bug-second-salvage.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // An older copy has rows 1 to 4, of which the group lacks the last two. A newer copy has been offered, and had none of them.
@@ -83,5 +85,25 @@ func TestASecondSalvageOfAnotherClusterAddsNoRowThatTheFirstMayHaveDeleted(t *te
 		if got, ok := o.View().Judge(table, []row.Row{salvaged}, history.Position{}); !ok || got[0].Verdict != want {
 			t.Errorf("at version %d: got %+v, want %v", version, got, want)
 		}
+	}
+}
+
+// One lost history added row 3. The origin was restored, a trainer deleted that row, and its tombstone was dropped. Then that
+// history was lost too. Its copy has been offered, and merely lacks the row, as it lacks every other that the first had added.
+func TestARowOfOneLostHistoryStaysDeletedByAnother(t *testing.T) {
+	if knownbug.StillFails(t, "the deleted row comes back") {
+		return
+	}
+	o := newOverridden(t)
+	fork := o.history.TermOf(o.version).After
+	deleted := o.lost.Highest.Next(noon.Add(time.Hour / 2))
+	second := o.lost.Begin(history.Term{ID: 5, After: fork}).At(deleted)
+	for p := range o.copies {
+		entry, _ := o.View().ForgottenEntry(Forgotten{Table: table, Partition: partition.ID(p), UpTo: deleted, From: second, Settled: true})
+		o.mustApply(entry, nil)
+	}
+	added := row.Row{Key: table.Key(3), Version: o.lost.Highest, Value: []byte{5, 0, 0, 0}}
+	if got, _ := o.View().Judge(table, []row.Row{added}, o.lost); got[0].Verdict == Lost {
+		t.Error("the deleted row comes back, and is not in doubt")
 	}
 }
