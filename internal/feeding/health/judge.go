@@ -73,6 +73,9 @@ type record struct {
 	until                        time.Duration
 	betweenTrials, betweenProbes Backoff
 
+	// tenure is from when it last took over a sibling's work while it was not ready; see tenure.go.
+	tenure tenure
+
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
 	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
@@ -309,7 +312,11 @@ func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
 	r.evidence, r.until = evidence, now+wait
 	r.betweenProbes.Reset()
 	j.move(r, Sick)
-	if witness := j.relays[evidence.Witness]; witness.state.verdictInForce() {
+	witness := j.relays[evidence.Witness]
+	if evidence.Cause == CutFromRegion && !witness.connection.Report.Ready {
+		witness.tenure = r.tenure.next(now, j.trialLength())
+	}
+	if witness.state.verdictInForce() {
 		j.beginTrial(now, witness)
 	}
 }

@@ -1,0 +1,51 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// catchUp has a region that is not ready complain of whichever relay has the work, until one has kept it for so long.
+// It returns that relay, or nil if none has within a limit.
+func (c *court) catchUp(takes, limit time.Duration) *Peer {
+	c.a.Report.Ready, c.b.Report.Ready = false, false
+	working, idle, since := &c.a, &c.b, c.now
+	for deadline := c.now + limit; c.now-since < takes; c.run(tick) {
+		if c.now > deadline {
+			return nil
+		}
+		if slices.Contains(c.sick(), working.Name) {
+			working, idle, since = idle, working, c.now
+		}
+		working.Report.Complaints, idle.Report.Complaints = nil, nil
+		if c.now-since > 5*time.Second {
+			idle.Report.Complaints = []Complaint{{Relay: working.Name, Own: true, Hosts: 1, MostHosts: true}}
+		}
+	}
+	return working
+}
+
+func TestRelaysThatAreBlamedInTurnWhileTheirRegionCatchesUpGetLongerEachTime(t *testing.T) {
+	for _, takes := range []time.Duration{target, 10 * target} {
+		c := newCourt(t)
+		c.run(target)
+		if c.catchUp(takes, 4*takes) == nil {
+			t.Errorf("work that takes %v has been begun %d times, and has not ended", takes, c.changes)
+		}
+	}
+}
+
+func TestARelayThatIsReadyDoesNotWaitForItsSiblingsTenure(t *testing.T) {
+	c := newCourt(t)
+	c.run(target)
+	working := c.catchUp(10*target, 40*target)
+	if working == nil {
+		t.Fatal("the region has not caught up")
+	}
+	c.a.Report.Ready, c.b.Report.Ready = true, true
+	c.run(15 * time.Second)
+	if !slices.Equal(c.sick(), []string{working.Name}) {
+		t.Errorf("the verdicts are %v, though only %s is complained of", c.judge.Verdicts(), working.Name)
+	}
+}
