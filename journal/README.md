@@ -205,7 +205,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - 79: [In a mesh with many relays, one that had been mended stayed sick](bug-79-mended-relay-stays-sick.md)
 - 80: [Siblings that were cut only from each other both refused](bug-80-siblings-cut-apart.md)
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](bug-81-narrow-rows-recover-slowly.md)
-- 82: [With a narrow way back, a region takes minutes to catch up](bug-82-narrow-way-back.md) (open)
+- 82: [With a narrow way back, a region took minutes to catch up](bug-82-narrow-way-back.md)
 - 83: [With large dense layers, a region refuses though its link has room](bug-83-large-layers.md) (open)
 - [A stolen relay can hold a linked region with a trickle](bug-a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](bug-accepted-loss-begins-no-era.md)
@@ -277,6 +277,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
+- [A long comparison was taken for a sick relay, and never ended](bug-long-comparison-taken-for-sickness.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
@@ -313,6 +314,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
+- [While a region caught up, its relays were found sick in turn](bug-relays-blamed-in-turn.md)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](bug-rescued-row-passes-for-a-later-write.md)

@@ -1,10 +1,4 @@
-# With a narrow way back, a region takes minutes to catch up
-
-**Open.** It is mended in part. In `lopsided --seed 4242` neither region used to recover. With the fixes below one recovers while the faults go on. The other, whose relay restarts last, needed 99 s in one run and 195 s in the next, and the audit allows 120.
-
-**What is left.** A frame cannot be split, and one answer to a comparison may take ten seconds at 300 bytes a second. The sender hears no ping meanwhile, and in the slower run it found both siblings sick by turns.
-We think that each move began the comparisons again. Pings and status reports alone also take two thirds of such a link. `TestOneLargeMessageDoesNotSilenceAThinConnection` shows the long frame.
-To try next: send status reports less often there, cut answers to the connection's rate, and count bytes, not frames, as a sign of life.
+# With a narrow way back, a region took minutes to catch up
 
 **How it showed.** The links had 1.2 Mbit/s to each region, and a twelfth of that back. Four minutes after the last fault both regions still refused, with the links out a quarter full.
 
@@ -31,3 +25,28 @@ Only the audit's scenario exercises the receive buffer.
 Before Linux 5.14, connections whose buffer was cut are opened again when the way back is widened.
 
 **Tried first.** With only the second, third and fourth of these, neither region recovered. The first cause was found last, since the reports were taken for those that an importer sends.
+
+## What was left after that
+
+The region whose relay restarts last still needed 99, 195 and 116 s in three runs, and the audit allows 120. Counting each frame's bytes by field showed four more causes.
+
+5. **Claims took three quarters of the frames' bytes.** While a copy is behind, they are news every second, to each origin node. Status reports took most of the rest.
+6. **The way back filled with sessions that had ended.** Beside a sibling in a crash loop, a relay subscribed and unsubscribed faster than those messages left. Up to 110 waited ahead of the session that counted.
+7. **A relay gave up a silent session while its own answers were waiting,** and began the comparison again behind them.
+8. **One answer could take ten seconds,** with no ping meanwhile. The sender found the relay sick, for falling silent.
+
+**Fix.** The first three apply only where frames wait for the budget, or reports would take a twentieth of it.
+
+5. Claims that differ only in their versions rest for up to 10 s, and reports for up to 2 s. A connection's first claims, and any of a new kind or term, go at once.
+6. Ending a session takes back its messages that have not begun to leave.
+7. Silence does not count while the session's own messages wait.
+8. A posted message that would take over 300 ms, and has over 400 bytes, goes [in parts](../internal/feeding/mux/parts.go). Only whole frames count as a sign of life, as before, so a trickle of bytes gains nothing.
+
+**Tests.** `TestClaimsAndReportsLeaveRoomOnAThinWayBack`, `TestSessionsThatHaveEndedHoldUpNoOthersOnAThinWayBack`, `TestASessionIsNotGivenUpWhileItsOwnAnswersWait`
+and `TestOneLargeMessageDoesNotSilenceAThinConnection`. `TestFaultsWhileLongMessagesGoInParts` has faults, and nodes of both releases.
+With these the scenario held, and every node was ready after 55 s.
+
+**Cost.** Frames have two new fields, which a node is sent only if its hello says that it joins parts. The protocol's number is unchanged.
+On a thin way back, status is a second older, and the origin may hear 10 s later that a connected relay has got further in a term that it already named.
+
+**Tried first.** Parts and fewer reports alone, and then with fewer claims, did not help: the first missed the 120 s, and the second was still refusing when it was stopped at 105 s.

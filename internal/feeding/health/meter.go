@@ -11,10 +11,10 @@ const (
 	// longestDelay allows for the wait for a ping and for its echo, half a second each, and a long round trip.
 	// It is half of the silence at which a connection breaks, so that one which keeps breaking is seen to be stalled first.
 	longestDelay = 2 * time.Second
-	// A frame's wait for the budget is remembered for about waitMemory. It is ignored if under shortestWait, and counts for longestWait at most.
+	// A frame's wait for the budget is remembered for about waitMemory. It is ignored if under shortestWait, and counts for LongestWait at most.
 	waitMemory   = 10 * time.Second
 	shortestWait = 100 * time.Millisecond
-	longestWait  = 5 * time.Second
+	LongestWait  = 5 * time.Second
 	// heavyLoss is the part of its bytes that a connection must send again for that to count against it by itself.
 	heavyLoss = 0.15
 )
@@ -77,7 +77,7 @@ func (m *Meter) Held(held time.Duration, resentBytes int64) {
 
 func (m *Meter) recentWait(now time.Duration) time.Duration {
 	remembered := float64(m.frameWait) * math.Exp(-float64(max(now-m.lastSent, 0))/float64(waitMemory))
-	return min(max(time.Duration(remembered), m.held-m.heldAtSent), longestWait)
+	return min(max(time.Duration(remembered), m.held-m.heldAtSent), LongestWait)
 }
 
 // FrameWait returns how long frames have lately waited for the budget, or zero if that is too little to matter.
@@ -89,7 +89,7 @@ func (m *Meter) FrameWait(now time.Duration) time.Duration {
 }
 
 // SetRemoteFrameWait takes the remote's FrameWait, which delays its echoes.
-func (m *Meter) SetRemoteFrameWait(wait time.Duration) { m.remoteFrameWait = min(wait, longestWait) }
+func (m *Meter) SetRemoteFrameWait(wait time.Duration) { m.remoteFrameWait = min(wait, LongestWait) }
 
 // Drained says that no rows are waiting for the connection.
 func (m *Meter) Drained(now time.Duration) {

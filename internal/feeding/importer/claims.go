@@ -23,6 +23,11 @@ const (
 	listClaimsEvery = time.Second
 	// repeatClaimsAfter keeps the origin's idea of them younger than its memory of terms and versions.
 	repeatClaimsAfter = 10 * time.Minute
+	// While a copy is behind, its claims are news every second, and would take most of a thin way back. So where frames wait for
+	// the budget, claims rest for framesPerClaims of those waits, and at most longestClaimsRest.
+	// Only a change of versions rests. A connection's first claims go at once, and so does any of a new kind or term.
+	framesPerClaims   = 12
+	longestClaimsRest = 10 * time.Second
 )
 
 // claimant is a relay's claims, and which origin nodes have had them.
@@ -34,9 +39,23 @@ type claimant struct {
 	routine  bool
 	newsAt   time.Duration
 	nextList time.Duration
-	// latest is for new connections. sent is the news as of each connection's last claims.
+	// latest is for new connections.
 	latest *wire.Claims
-	sent   map[*replica.Peer]*wire.Claims
+	sent   map[*replica.Peer]claimsSent
+}
+
+// claimsSent is the news as of a connection's last claims, those claims, and when they left.
+type claimsSent struct {
+	news, claims *wire.Claims
+	at           time.Duration
+}
+
+func differOnlyInVersions(a, b *wire.Claims) bool {
+	alike := func(a, b *wire.Claim) bool { return a.Group == b.Group && a.Kind == b.Kind && a.Term == b.Term }
+	// A seal that was passed on is listed only while it is the higher one, so it comes and goes.
+	sameTerm := func(a, b *wire.Claim) bool { return a.Group == b.Group && a.Term == b.Term }
+	terms := func(of *wire.Claims) []*wire.Claim { return slices.CompactFunc(slices.Clone(of.Seals), sameTerm) }
+	return a.KeepsSeals == b.KeepsSeals && slices.EqualFunc(a.Claims, b.Claims, alike) && slices.EqualFunc(terms(a), terms(b), sameTerm)
 }
 
 // listClaims gives each group, kind and term its highest claim. It takes each copy's lock.
@@ -101,7 +120,7 @@ func (n *Node) listSeals() (listed []*wire.Claim, complete bool) {
 
 func (n *Node) claimHooks() replica.PeerHooks {
 	c := &n.claimant
-	c.sent = map[*replica.Peer]*wire.Claims{}
+	c.sent = map[*replica.Peer]claimsSent{}
 	return replica.PeerHooks{
 		Disconnected: func(peer *replica.Peer) {
 			c.mu.Lock()
@@ -110,10 +129,18 @@ func (n *Node) claimHooks() replica.PeerHooks {
 		},
 		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 			peer.WriteSeals(turn, frame, n.SealsToPassOn(peer))
+			if peer.Remote.Role != replica.Origin || frame.Ping == 0 {
+				return
+			}
+			rest := min(framesPerClaims*peer.FrameWait(turn.Now), longestClaimsRest)
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			if peer.Remote.Role == replica.Origin && frame.Ping != 0 && c.sent[peer] != c.news && !peer.Closed() {
-				frame.Claims, c.sent[peer] = c.latest, c.news
+			last := c.sent[peer]
+			if last.news == c.news || peer.Closed() {
+				return
+			}
+			if last.claims == nil || turn.Now-last.at >= rest || !differOnlyInVersions(last.claims, c.latest) {
+				frame.Claims, c.sent[peer] = c.latest, claimsSent{c.news, c.latest, turn.Now}
 			}
 		},
 		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.SealsToPassOn(peer)) },

@@ -45,6 +45,8 @@ type Options struct {
 	Serving bool
 	// MaxReport is the size of the largest status report that the remote node may send.
 	MaxReport int
+	// WholeMessages says that the remote node cannot join a message's parts.
+	WholeMessages bool
 
 	Partitions int
 	// Target is the staleness target.
@@ -65,6 +67,8 @@ type Conn struct {
 
 	// bulk is for ReceivedBulk. Only Receive writes it.
 	bulk bool
+	// joined is the parts that have come of a message. Only Receive uses it.
+	joined []byte
 
 	// Only Next uses these.
 	credit layerCredit
@@ -81,6 +85,11 @@ type Conn struct {
 	// outbox is the small messages that go ahead of rows, and optional those of them that may be lost, which go second.
 	outbox, optional []*wire.Message
 	streams          []*Stream
+	// uncut is what is left to send of the message that is going in parts, and goes ahead of the outbox.
+	// Until cutsUntil, messages count as taking several frames each. See parts.go.
+	uncut        []byte
+	uncutSession uint64
+	cutsUntil    time.Duration
 	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
 	favoured *Stream
 	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
@@ -155,6 +164,9 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	}
 	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", c.options.Name)
+	}
+	if err := c.joinPart(&frame); err != nil {
+		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
 	}
 	c.heard.Store(int64(now))
 	if c.outboxOverflows() {

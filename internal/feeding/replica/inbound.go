@@ -117,8 +117,13 @@ func (c *Copy) unsubscribeFromAll() {
 }
 
 // Unsubscribe ends a session, and tells its sender.
+//
+// On a thin way back, sessions can begin and end faster than their messages leave, and the next would wait behind them all.
 func (in *Inbound) Unsubscribe() {
 	in.close()
+	if in.Peer.Thin() && in.Peer.Withdraw(in.Number) {
+		return
+	}
 	in.Post(&wire.Message{Body: &wire.Message_Unsubscribe{Unsubscribe: &wire.Unsubscribe{}}})
 }
 

@@ -18,6 +18,9 @@ import (
 const (
 	// reportEvery is how often a node's status goes upstream.
 	reportEvery = time.Second
+	// Where that would take over reportsPart of a connection, reports are up to thinReportEvery apart. Status forgets one after 5 s.
+	reportsPart     = 0.05
+	thinReportEvery = 2 * time.Second
 	// MaxHostReport is the size of a host's largest report, which is a few lines of text.
 	// A relay's has some figures for each partition as well.
 	MaxHostReport        = 4 << 10
@@ -97,7 +100,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
 	options := mux.Options{
-		Name: remote.Name, Incarnation: remote.Incarnation,
+		Name: remote.Name, Incarnation: remote.Incarnation, WholeMessages: !remote.JoinsParts,
 		Partitions: n.options.Partitions, Target: n.options.Target,
 		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions,
 	}
@@ -198,7 +201,7 @@ func (p *Peer) healthToSend() *wire.Health {
 }
 
 // reportToSend returns the node's status report if that is due to go to this peer, or nil.
-func (p *Peer) reportToSend(now time.Duration) []byte {
+func (p *Peer) reportToSend(now time.Duration, bytesPerSecond float64) []byte {
 	if p.direction != Upstream || now < p.nextReport {
 		return nil
 	}
@@ -206,7 +209,8 @@ func (p *Peer) reportToSend(now time.Duration) []byte {
 	report := p.node.report
 	p.node.mu.Unlock()
 	if report != nil {
-		p.nextReport = now + reportEvery
+		wait := float64(len(report)) / max(reportsPart*bytesPerSecond, 1) * float64(time.Second)
+		p.nextReport = now + min(max(time.Duration(wait), reportEvery), thinReportEvery)
 	}
 	return report
 }
@@ -216,7 +220,7 @@ type endpoint struct{ *Peer }
 
 func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
 	if frame.Ping != 0 {
-		frame.Report = p.reportToSend(turn.Now)
+		frame.Report = p.reportToSend(turn.Now, turn.BytesPerSecond)
 	}
 	frame.Offer = p.offerToSend(frame.Ping != 0)
 	frame.Health = p.healthToSend()

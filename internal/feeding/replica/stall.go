@@ -20,7 +20,7 @@ const (
 	leastPatience = 10 * time.Second
 	// maxDoublings limits how much more patient a receiver becomes.
 	maxDoublings = 4
-	// answerFrames is how many frames a receiver's answers may take to leave, on a thin way back.
+	// answerFrames is how many of a receiver's messages an answer may have to wait for, on a thin way back.
 	answerFrames = 8
 )
 
@@ -37,10 +37,14 @@ func (c *Copy) endSilentSessions(now time.Duration) {
 		if in.Refill != nil && in.Refill.Fetching() {
 			in.heardAt = now // the sender is waiting for us, and a fetch has its own limits
 		}
+		// It may be waiting for an answer that has not left yet. A new session would only queue up behind that.
+		if in.Peer.Thin() && in.Peer.HoldsPosted(in.Number) {
+			in.heardAt = now
+		}
 		// A connection that is silent as a whole is its driver's to end.
 		silence := now - in.Peer.Silence(now) - in.heardAt
 		// The sender may be waiting for our answer, which may be waiting for our budget.
-		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings)+answerFrames*in.Peer.FrameWait(now) {
+		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings)+answerFrames*in.Peer.MessageWait(now) {
 			c.Log.Warn("beginning a feed again, since it has sent nothing", "from", in.Peer.Remote.Name, "for", silence.Round(time.Second))
 			c.stalls[in.Peer]++
 			in.Unsubscribe()
@@ -62,7 +66,7 @@ func (in *Inbound) noteHeard(now time.Duration, message *wire.Message) {
 // Idle returns for how long since some time the peer has answered pings, and yet fed no partition at all.
 // Like endSilentSessions, it allows for a thin way back.
 func (p *Peer) Idle(now, since time.Duration) time.Duration {
-	return now - p.Silence(now) - max(since, time.Duration(p.workedAt.Load())) - answerFrames*p.FrameWait(now)
+	return now - p.Silence(now) - max(since, time.Duration(p.workedAt.Load())) - answerFrames*p.MessageWait(now)
 }
 
 // endIfStuck is the sender's part. It is given the messages of one turn, and reports whether it has ended the session.

@@ -133,7 +133,12 @@ type Frame struct {
 	// From a relay to an origin node: how far its copies have got. Replaces the last ones.
 	// The other way: the groups and terms of which the relay should set its rows aside.
 	// To a relay from any sender: newer seals.
-	Claims        *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The next bytes of an encoded Frame with one message, which was too long for a thin connection; see mux/parts.go.
+	// Only for a node whose hello says that it joins parts.
+	Part []byte `protobuf:"bytes,170,opt,name=part,proto3" json:"part,omitempty"`
+	// The message is now whole, and comes before this frame's own.
+	LastPart      bool `protobuf:"varint,171,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +311,20 @@ func (x *Frame) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Frame) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Frame) GetLastPart() bool {
+	if x != nil {
+		return x.LastPart
+	}
+	return false
 }
 
 // Claim says that a term once issued a version; see package history.
@@ -3623,7 +3642,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\x85\x06\n" +
+	"wire.proto\x12\ffreshet.wire\"\xb8\x06\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3648,7 +3667,9 @@ const file_wire_proto_rawDesc = "" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
 	"forwarding\x123\n" +
 	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
-	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\"\xaa\x02\n" +
+	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12\x13\n" +
+	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
+	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\"\xaa\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

@@ -93,6 +93,7 @@ type Exchange struct {
 // NewExchange returns an exchange for the node. Nothing leaves the site until
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
+	self.JoinsParts = true
 	return &Exchange{
 		Dial:      new(dialer).dial,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
