@@ -314,7 +314,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](bug-relay-stuck-after-an-override.md)
-- [While a region caught up, its relays were found sick in turn](bug-relays-blamed-in-turn.md)
+- [While a region catches up, its relays are found sick in turn](bug-relays-blamed-in-turn.md) (open)
 - [A certificate that was being copied aborted a Python client](bug-renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](bug-rescued-row-passes-for-a-later-write.md)

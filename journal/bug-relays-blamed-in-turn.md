@@ -1,4 +1,6 @@
-# While a region caught up, its relays were found sick in turn
+# While a region catches up, its relays are found sick in turn
+
+**Open.** It is mended in part. It costs time and no right answer, and has been seen only on cores with no idle time.
 
 **How it showed.** After a mass delete behind a cut, a region refused for 215 s with its link idle. Its relays were found sick six times, by turns, 19 to 37 s apart, because their rows did not get to the host.
 
@@ -13,5 +15,11 @@ Each move began the comparisons again, across the link and inside the region, wh
 
 **Cost.** After two such moves, a relay that is then really cut from its region keeps the work until its time is over, if its sibling is not ready.
 
-**What it does not mend.** The same run with the fix had no such turns, and no second move for the fix to act on, but took as long: the cores were full.
-With all nodes on one core the scenario cannot pass. So the fix bounds how often work is begun again, and does not make a region that lacks CPU any faster.
+## What is left
+
+The same run with the fix had no second move for it to act on, but took as long: the cores were full.
+`bulk-delete --seed 964056` itself, on two full cores, failed again with `hang`. Its relays were again found sick by turns, mostly on other evidence: their echoes were over 2 s late, while the idle sibling took padding well.
+`TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime` shows that, and is expected to fail.
+
+The same rule should cover it, but was not extended. A relay tells its sender that it is ready only beside a complaint, so the judge cannot tell a region that already refuses from one whose relays really fall sick by turns.
+To try next: have a relay report that it is not ready, and send fewer digests ahead where echoes are late.

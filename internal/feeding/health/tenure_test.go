@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // catchUp has a region that is not ready complain of whichever relay has the work, until one has kept it for so long.
@@ -47,5 +49,25 @@ func TestARelayThatIsReadyDoesNotWaitForItsSiblingsTenure(t *testing.T) {
 	c.run(15 * time.Second)
 	if !slices.Equal(c.sick(), []string{working.Name}) {
 		t.Errorf("the verdicts are %v, though only %s is complained of", c.judge.Verdicts(), working.Name)
+	}
+}
+
+// A relay that is short of CPU falls seconds behind on the digests that wait for it, and its idle sibling takes padding well.
+func TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime(t *testing.T) {
+	if knownbug.StillFails(t, "and has not ended") {
+		return
+	}
+	const takes = 2 * target
+	c := newCourt(t)
+	c.run(target)
+	working, idle, since := &c.a, &c.b, c.now
+	for deadline := c.now + 10*takes; c.now-since < takes; c.run(tick, c.loaded(idle, never, full)) {
+		if c.now > deadline {
+			t.Fatalf("work that takes %v has been begun %d times, and has not ended", takes, c.changes)
+		}
+		if slices.Contains(c.sick(), working.Name) {
+			working, idle, since = idle, working, c.now
+		}
+		working.Reading = stalled
 	}
 }
