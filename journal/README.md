@@ -226,6 +226,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Rows with chosen ids were one long step for digests](bug-crowded-range-is-one-step.md)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
+- [A reader spends its tries on dead hosts](bug-dead-hosts-use-up-tries.md) (open)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
@@ -244,8 +245,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](bug-first-rows-in-no-file.md)
-- [A reader spends its tries on dead hosts](bug-dead-hosts-use-up-tries.md) (open)
-- [A paused sender's kernel resends after its share has moved](bug-late-resends.md) (open)
 - [A refused client's first try is in no budget](bug-first-try-of-a-refused-client.md) (open)
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
@@ -272,6 +271,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](bug-last-changes-left-out.md)
+- [A paused sender's kernel resends after its share has moved](bug-late-resends.md) (open)
 - [A late salvage can undo what was published after an override, or leave lost rows out](bug-late-salvage.md) (open)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)

@@ -44,7 +44,7 @@ The region whose relay restarts last still needed 99, 195 and 116 s in three run
 
 **Tests.** `TestClaimsAndReportsLeaveRoomOnAThinWayBack`, `TestSessionsThatHaveEndedHoldUpNoOthersOnAThinWayBack`, `TestASessionIsNotGivenUpWhileItsOwnAnswersWait`
 and `TestOneLargeMessageDoesNotSilenceAThinConnection`. `TestFaultsWhileLongMessagesGoInParts` has faults, and nodes of both releases.
-With these the scenario held, and every node was ready after 55 s.
+With these the scenario held in two runs of two, and every node was ready after 55 and 77 s.
 
 **Cost.** Frames have two new fields, which a node is sent only if its hello says that it joins parts. The protocol's number is unchanged.
 On a thin way back, status is a second older, and the origin may hear 10 s later that a connected relay has got further in a term that it already named.
