@@ -6,9 +6,12 @@
 
 **Cause.** An update waited only for optimizers that had the tower's own parameters.
 
-**Fix.** If a tower has trainable parameters that no optimizer has, an update also waits for each listed optimizer with a tensor that is in none of the mirror's modules.
+**Fix.** If a tower has parameters that get gradients from a backward pass, and that no optimizer has, an update also waits for each listed optimizer with a tensor that is in none of the mirror's modules.
 
 **Test.** `test_optimizers_that_train_copies_publish_no_half_update`.
+
+**What went wrong at first.** Any trainable parameter counted. A tester of the fix showed that one skipped step then froze a moving average of a tower for good, since no gradient ever ended its update: `test_a_skipped_step_freezes_no_moving_average`.
+So copies that are trained by `autograd.grad` alone still need `with mirror.step():`, like any update by hand.
 
 **Cost.** Such an optimizer may in truth train some other module. If it sits an update out, that tower waits for the next update or a flush.
 

@@ -976,3 +976,18 @@ def test_ctrl_c_just_after_the_first_of_two_steps_publishes_no_half_update(publi
         optimizers[0].step()
     assert seen == [{0}]
     assert isinstance(raised.value, FreshetError)
+
+
+def test_a_skipped_step_freezes_no_moving_average(publisher, eventually):
+    live, average = Tower(), Tower()
+    first, second = split(live)
+    mirror, seen = attach(publisher, [first, second], {"tower": average}, **QUICKLY)
+    with mirror:
+        for optimizers in ([second], [first, second], [first, second]):
+            backward(live)
+            for optimizer in optimizers:
+                optimizer.step()
+            for weight in average.parameters():
+                weight.data += 1
+            mirror.mark("tower")
+        eventually(lambda: seen[-1:] == [{3}])

@@ -47,7 +47,9 @@ class SplitUpdate:
         self._saw_backward = False  # since the last update that was complete
         #: Whether the module has had a backward pass since the last block began.
         self.backward_in_block = False
-        if sum(map(bool, self._possible_parts().values())) > 1:
+        self._had_gradient: set[torch.Tensor] = set()  # from a backward pass, at any time
+        parts = self._parts()
+        if sum(map(bool, parts.values())) > 1 or (len(parts) > 1 and set(self._trained()).difference(*parts.values())):
             self._watch()
 
     def close(self) -> None:
@@ -144,9 +146,12 @@ class SplitUpdate:
         }
 
     def _possible_parts(self) -> dict[Optimizer, set[torch.Tensor]]:
-        """Parameters that no optimizer has may be trained through copies, by any listed one with tensors of its own."""
+        """Parameters that no optimizer has may be trained through copies, by any listed one with tensors of its own.
+
+        Only if they get gradients, as a moving average does not. Nothing else would show where its updates begin.
+        """
         parts = self._parts()
-        if unclaimed := set(self._trained()).difference(*parts.values()):
+        if unclaimed := self._had_gradient.difference(*parts.values()):
             known = {weight for module in self._followed for weight in module.parameters()}
             for optimizer in self._listed:
                 if any(weight not in known for group in optimizer.param_groups for weight in group["params"]):
@@ -164,6 +169,7 @@ class SplitUpdate:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _note_gradient(self, weight: torch.Tensor) -> None:
         self._saw_backward = self.backward_in_block = True
+        self._had_gradient.add(weight)
         self._on_gradient(self, weight)
 
     def _refusal(self, how: str) -> ValueError:
