@@ -98,8 +98,8 @@ class TrackerMirror(Mirror):
     _look_at = 0.0
     #: The tables that only other ranks publish.
     _elsewhere: set[str]
-    #: Whether the last step raised, and so may have left half an update. A flush or a finished step ends that.
-    _step_failed = False
+    #: The dense tables that a step changed before it raised. A flush or a finished step makes them whole again.
+    _halves: frozenset[Changes] = frozenset()
 
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
@@ -118,19 +118,26 @@ class TrackerMirror(Mirror):
             raise
         finally:
             self._open_steps -= 1
-            if not finished or not self._open_steps:
-                self._step_failed = not finished
             try:
+                if not finished:
+                    self._note_failure()
+                elif not self._open_steps:
+                    self._halves = frozenset()
                 self._mark_step()
             finally:
                 if not cut_short:
                     self._end_step(ends_update=finished and not self._open_steps)
 
     def _is_mid_update(self, changes: Changes | None = None) -> bool:
-        return self._step_failed
+        return bool(self._halves) if changes is None else changes in self._halves
+
+    def _note_failure(self) -> None:
+        """All count until they have been compared, since a signal may come meanwhile."""
+        self._halves = frozenset(self._layouts)
+        self._halves = frozenset(changes for changes in self._layouts if not self._whole[changes].has_the_parameters())
 
     def _take_as_whole(self) -> None:
-        self._step_failed = False
+        self._halves = frozenset()
         super()._take_as_whole()
 
     def mark(self, table: str) -> None:

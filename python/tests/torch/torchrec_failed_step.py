@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import time
 
 import torch
 import torch.distributed as dist
@@ -30,12 +31,27 @@ def check(publisher, sharded, then):
     assert seen == ([{0}, {1}] if then == "finish" else [{0}]), (then, seen)
 
 
+def check_the_end_of_an_epoch(publisher, sharded):
+    tower = torch.nn.ParameterList([torch.zeros(4), torch.zeros(4)])
+    with freshet.torchrec.attach(publisher, sharded, {"halved": tower}, every=0.01, dense_every=0.01) as mirror:
+        with contextlib.suppress(StopIteration), mirror.step():
+            raise StopIteration
+        for weight in tower:
+            weight.data += 7
+        mirror.mark("halved")
+        deadline = time.monotonic() + 60
+        while set(publisher._read(publisher.table("halved"), 0, lambda: True)) != {7}:
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+
 def main(folder, origins):
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=0, world_size=1)
     sharded = shard(Model(managed=False))
     with freshet.Publisher(origins, "rank-0") as publisher:
         for then in ("exit", "mark", "fail", "finish"):
             check(publisher, sharded, then)
+        check_the_end_of_an_epoch(publisher, sharded)
     dist.destroy_process_group()
 
 
