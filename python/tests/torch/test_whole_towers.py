@@ -192,6 +192,17 @@ def test_a_tower_inside_a_model_that_fsdp_shards_is_refused(publisher, use_orig_
         attach(publisher, [], {"tower": model[0]})
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.usefixtures("process_group")
+def test_a_tower_whose_parameters_fsdp_ignores_is_mirrored(publisher):
+    model = nn.Sequential(nn.Linear(2, 2), Tower())
+    ignored = list(model[1].parameters())
+    FullyShardedDataParallel(model, device_id=torch.device("cpu"), use_orig_params=True, ignored_states=ignored)
+    mirror, seen = attach(publisher, [], {"tower": model[1]})
+    mirror.close()
+    assert seen == [{0}]
+
+
 def test_an_optimizer_that_seldom_steps_holds_back_only_the_last_update(publisher):
     tower = Tower()
     often, seldom = split(tower)

@@ -84,8 +84,9 @@ class Layout:
     def check(self, what: str) -> None:
         """Refuses a module with state that a row of weights cannot carry."""
         # Inside an FSDP wrapper, a module has plain tensors that hold only this rank's part, or has none.
-        if any(getattr(part, "_is_fsdp_managed_module", False) for part in self._module.modules()):
-            raise ValueError(f"{what} is sharded by FSDP: have FSDP ignore that module, or give a whole copy of it")
+        lacks_them = any(not getattr(part, "_fsdp_use_orig_params", True) for part in self._module.modules())
+        if lacks_them or any(getattr(tensor, "_fsdp_flattened", False) for tensor in self._named.values()):
+            raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
         for name, tensor in self._named.items():
             check_plain(tensor, f"{name} of {what}")
             if tensor.is_complex() or (isinstance(tensor, nn.Parameter) and not tensor.is_floating_point()):
