@@ -10,4 +10,4 @@
 
 **Test.** `test_a_ranker_need_not_checkpoint_activations_as_its_trainer_does`.
 
-**Cost.** Such a tower has a new digest. If an earlier release has mirrored it, it needs a new table, and the mirror says so.
+**Cost.** Such a tower has a new digest. If an earlier release has mirrored it, it needs a new table, and the mirror says so. A tester confirmed that this stops a trainer and a ranker that both have the wrapper, and had worked.
