@@ -281,7 +281,6 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 		return 0, group.ErrNotLeader
 	}
 	l.setChanges(l.changes.afterDelete(l.version))
-	l.deleted.noteAll(l.version)
 	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)

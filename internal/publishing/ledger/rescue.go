@@ -259,6 +259,9 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 			record = &l.deleted
 		}
 		changed, exact = record.narrow(table, salvaged.Key, changed)
+		if stored := rows.Existing(table); value == nil && stored != nil && stored.Dropped > changed {
+			changed, exact = stored.Dropped, true // a drop names no rows, and so is in no record
+		}
 		if value != nil && !exact && changed > fork && !outdatesTail(changed) {
 			changed, exact = c.beneathOverrides(rows.Existing(table), salvaged.Key, changed)
 		}

@@ -90,13 +90,6 @@ func (t *touched) note(version row.Version, table row.Table, keys []byte, before
 	}
 }
 
-// noteAll is for a change that names no rows.
-func (t *touched) noteAll(version row.Version) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.upTo = version
-}
-
 // narrow is given a version by which a row had had its last change. It returns one that may be lower, and whether that is the change's own.
 func (t *touched) narrow(table row.Table, key row.Key, atMost row.Version) (version row.Version, exact bool) {
 	t.mu.Lock()

@@ -124,3 +124,20 @@ func TestADropThatOtherDeletesFollowLetsNoRowBack(t *testing.T) {
 		t.Errorf("got %v, %v", got, ok)
 	}
 }
+
+func TestADropOfAnotherTablePutsNoRowInDoubt(t *testing.T) {
+	o := newOverridden(t)
+	o.change(3, 0)
+	o.mustApply(DropEntry(anHourLater, row.NewTable("other", row.FP32, 1)))
+	for id := range uint64(30) { // so that every partition's horizon passes the drop
+		o.change(100+id, 0)
+	}
+	o.dropTombstones()
+	o.expectVerdicts(Lost, Lost, Superseded, Lost)
+	o.mustApply(DropEntry(anHourLater, table))
+	for id := range uint64(30) {
+		o.change(100+id, 0)
+	}
+	o.dropTombstones()
+	o.expectVerdicts(Superseded, Superseded, Superseded, Superseded)
+}
