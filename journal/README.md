@@ -231,6 +231,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
+- [Dropping a table after an override put the lost rows of every other table in doubt](bug-drop-puts-other-tables-in-doubt.md)
 - [After a loss of power, nothing was published while each region lacked a relay](bug-each-region-lacks-a-relay.md)
 - [A `close` that succeeded left an old tower, if an optimizer had sat the last update out](bug-edit-after-a-skipped-step.md)
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
@@ -265,6 +266,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
 - [Idle watchers kept an origin node busy, and status could leave them out](bug-idle-watchers.md)
+- [An import before the override put all of a late region's newer rows in doubt](bug-import-before-the-override.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
 - [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)

@@ -25,7 +25,7 @@ But each record holds half a million rows, which a real model passes in seconds.
 3. Of a rescue whose rows it has forgotten, a group still remembers how far the copy had got ([`ledger/rescued.go`](../internal/publishing/ledger/rescued.go)). A row from beyond there is taken.
    So after an origin disk, which had every change up to there, `keep` is right for the rest, unless its log ended in entries that the later copy's history lacks. After a region, salvage its folders together with the later ones.
 
-The small records stay, for a small model that deletes most of its rows, and for the folders of the release before.
+The small records stay, for a small model that deletes most of its rows.
 
 **Tests.** For the first, `TestADeleteAfterAnOverrideOutlastsItsTombstone`, `TestLaterOverridesHideNoChangeSinceTheFirst`, `TestADropAfterAnOverrideLetsNoRowBack` and `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote`.
 For the second, `TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten`, `TestImagesThatAreSavedAmidOverridesHideNoChange`, `TestAfterAnOverrideTheOriginKeepsTombstonesThatTakeLittleRoom`,
@@ -37,7 +37,7 @@ The case of 1.8 million rows was run again on real processes, from checkpoints, 
 
 - After an override, and until a record is full and is dropped: an entry in a map for each row that changes, and up to 11 MB in the group's image for each of the two records.
 - After an override, an origin node takes up to a sixteenth more memory for its rows, for as long as they have seen so few deletes. A new relay's first load has those tombstones too.
-- After a second override, or one that skips an era, each checkpoint scans the rows twice, and has 16 bytes more for each row not written since. For two million rows of 4 bytes, the worst case,
+- After an override, each checkpoint scans the rows twice, and has 16 bytes more for each row not written since. For two million rows of 4 bytes, the worst case,
   an image grew from 48 to 80 MB, its saving from 0.2 to 0.4 s, and its loading from 0.9 to 1.1 s.
 - After a rescue of over a million rows, a group's image has up to about 20 MB more.
 - An earlier release passes over all of this, and saves none of it. What a member has loaded from such an image may be in doubt as before.

@@ -52,8 +52,7 @@ func (c *Copy) savePast(w io.Writer, rows *rowset.Set) error {
 		return nil
 	}
 	past := &wire.Past{Swept: uint64(swept)}
-	// Beneath the first override lies only what came before it, and its own version says as much.
-	hides := func(table *rowset.Table) bool { return table.Restamped().Era() > 1 }
+	hides := func(table *rowset.Table) bool { return table.Restamped() != 0 }
 	for cursor, more := (rowset.Cursor{}), true; more; {
 		if past.Table == 0 || len(past.Rows) > 0 {
 			if _, err := protodelim.MarshalTo(w, &wire.Backlog{Past: past}); err != nil {

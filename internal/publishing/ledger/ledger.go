@@ -256,6 +256,9 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		if !l.issue(next) {
 			return 0, group.ErrNotLeader
 		}
+		if p.rescue && p.Deletes > 0 {
+			l.deleted.begin(l.changes.Deleted) // the override may be yet to come
+		}
 		l.setChanges(l.changes.afterPublish(next, p))
 		l.leftAlone.note(next, p, l.unchanged.Positions)
 		l.rescued.note(next, p)

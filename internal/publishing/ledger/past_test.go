@@ -186,3 +186,39 @@ func TestImagesThatAreSavedAmidOverridesHideNoChange(t *testing.T) {
 		}
 	}
 }
+
+// The group had rows 1 and 2 at the fork. One region's salvage is imported before the override, and another's after it.
+func TestARescueBeforeTheOverridePutsNoOtherRowInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		between func(overridden)
+		want    []Verdict
+	}{
+		"nothing else":             {func(overridden) {}, []Verdict{Lost, Lost, Lost, Lost}},
+		"the tombstones have aged": {overridden.dropTombstones, []Verdict{Lost, Lost, Lost, Lost}},
+		"a trainer published too":  {func(o overridden) { o.change(2, 7) }, []Verdict{Doubtful, Doubtful}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustApply(TermEntry(3), nil)
+			f.mustApply(changeOfRow(noon, 1, 1))
+			fork := f.mustApply(changeOfRow(noon, 2, 1))
+			had := fork.Next(noon.Add(time.Second))
+			o := overridden{f, f.history.At(fork.Next(noon.Add(time.Minute)))}
+			o.mustApply(TermEntry(5), nil)
+			rescue := func(id uint64, value byte) {
+				judgedAt := o.mustApply(OpenEntry(anHourLater, Stamp{}))
+				o.mustApply(SourcesEntry(judgedAt, table, []row.Row{{Key: table.Key(id), Version: had}}, o.lost.At(had)), nil)
+				entry, err := changeOfRow(anHourLater, id, value)
+				o.mustApply(AsRescue(entry, judgedAt), err)
+			}
+			rescue(1, 5)
+			for id := range uint64(30) {
+				rescue(100+id, 0)
+			}
+			c.between(o)
+			o.override()
+			o.written.load(nil) // as if the trainer had written many rows since
+			o.expectVerdicts(c.want...)
+		})
+	}
+}

@@ -87,7 +87,10 @@ type changes struct {
 	// FencedBeforeOverride is what Fenced was at the last override.
 	FencedBeforeOverride row.Version `json:",omitempty"`
 	// Overrides is the last overrides in order, with none left out. Since the first, every row that was published has taken a version.
+	// If nothing but rescues came just before the first, it begins with their BeforeRescues.
 	Overrides []pastOverride `json:",omitempty"`
+	// BeforeRescues is how things stood just before the last span of Rescues, or zero if that is not known.
+	BeforeRescues pastOverride `json:",omitzero"`
 }
 
 // pastOverride is an override's version, and what changes.Written was then.
@@ -109,7 +112,7 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 		if last := len(c.Rescues) - 1; last >= 0 && c.Rescues[last].Last == c.Written {
 			c.Rescues[last].Last = version
 		} else {
-			c.Rescues = append(c.Rescues, versionSpan{version, version})
+			c.Rescues, c.BeforeRescues = append(c.Rescues, versionSpan{version, version}), pastOverride{version - 1, c.Written}
 		}
 		if len(c.Rescues) > maxRescueSpans {
 			c.Rescues[1].First = c.Rescues[0].First
@@ -143,6 +146,9 @@ func (c changes) afterDelete(version row.Version) changes {
 func (c changes) afterOverride(version, previous row.Version, rewrites bool) changes {
 	if len(c.Overrides) == 0 && previous != 0 && c.Rewritten == previous {
 		c.Overrides = []pastOverride{{previous, c.WrittenBeforeOverride}} // an earlier release applied it
+	}
+	if len(c.Overrides) == 0 && c.BeforeRescues.Version > previous && c.Rescues[len(c.Rescues)-1].Last == c.Written {
+		c.Overrides = []pastOverride{c.BeforeRescues} // a rescue leaves no row alone
 	}
 	if rewrites {
 		c.Rewritten, c.Overrides = version, slices.Concat(c.Overrides, []pastOverride{{version, c.Written}})

@@ -62,7 +62,7 @@ func (rows *touchedRows) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// begin follows an override. latest is the last change so far.
+// begin follows an override, or precedes a rescue. latest is the last change so far.
 func (t *touched) begin(latest row.Version) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
