@@ -13,4 +13,5 @@ Otherwise it keeps the weights of its last step, mark or flush, and `close` rais
 **Tests.** `test_a_close_from_atexit_publishes_no_half_edit`, `test_an_error_in_an_edit_by_hand_lets_no_half_of_it_out`.
 
 **Cost.** A finished edit that no step, `mark` or `flush` has followed is left out by such a `close`, even at a program's ordinary end. So are BatchNorm's statistics since the last step.
+The same goes for a block inside a generator that is dropped, or a task that is cancelled.
 `close` then raises, but Python only prints an error that comes from `atexit`, and leaves the exit status as it was.
