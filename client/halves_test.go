@@ -13,7 +13,6 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 const halvesPartitions = 4
@@ -81,9 +80,6 @@ func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {
 }
 
 func TestDeadHostsDoNotUseUpTheTriesForOneThatIsPartlyReady(t *testing.T) {
-	if knownbug.StillFails(t, "the live host has answered before") {
-		return
-	}
 	servers := listed(t, partlyReadyHost{ready: []uint32{partitionOfItem(0)}}, 1)
 	servers[0].ready.Store(false)
 	for range 6 {

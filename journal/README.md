@@ -226,7 +226,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Rows with chosen ids were one long step for digests](bug-crowded-range-is-one-step.md)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
-- [A reader spends its tries on dead hosts](bug-dead-hosts-use-up-tries.md) (open)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)

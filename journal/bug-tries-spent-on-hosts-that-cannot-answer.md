@@ -11,7 +11,7 @@ Beside six dead hosts, one lookup in five got no rows. They returned errors, and
 If no host is well, a row goes to one that is not known to refuse its partition, or else to the one whose refusal is the oldest. So every host has its turn, and one that has mended is found and then kept.
 Up to 16 tries do not count if each finds a host out of reach that was not known to be, since they load nobody.
 
-**Tests.** `TestDeadHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady`, `TestRefusingHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady`, `TestAHostThatHasRefusedOrWasDeadIsAskedAgainInTurn`, `TestHostsThatAreKnownToBeDeadCountAgain`, and their likes in `test_partly_ready_hosts.py`.
+**Tests.** `TestDeadHostsDoNotUseUpTheTriesForOneThatIsPartlyReady`, `TestDeadHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady`, `TestRefusingHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady`, `TestAHostThatHasRefusedOrWasDeadIsAskedAgainInTurn`, `TestHostsThatAreKnownToBeDeadCountAgain`, and their likes in `test_partly_ready_hosts.py`.
 
 **Cost.** While no host is well, a lookup may be split over more hosts. The first after many deaths may dial 16 more, twice each.
 
