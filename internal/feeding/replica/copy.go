@@ -51,6 +51,7 @@ type Copy struct {
 	spareTerms spareTerms
 	doubting   doubting
 	lostRows   lostRows
+	leaving    leaving
 	lastCopy   lastCopy
 	upkeep     upkeep
 }

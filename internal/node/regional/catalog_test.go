@@ -14,16 +14,18 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-func openOn(t *testing.T, folder disk.FS) *Node {
+func openOn(t *testing.T, folder disk.FS) *Node { return openHolding(t, folder, []partition.ID{0}) }
+
+func openHolding(t *testing.T, folder disk.FS, holds []partition.ID) *Node {
 	listener, err := port.Listen("127.0.0.1:0", port.Security{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	options := replica.Options{Self: replica.Identity{Role: replica.Host}, Partitions: 1, Target: time.Minute, Log: slog.New(slog.DiscardHandler)}
+	options := replica.Options{Self: replica.Identity{Role: replica.Host}, Partitions: 1, Groups: 1, Target: time.Minute, Log: slog.New(slog.DiscardHandler)}
 	n, err := Open(Options{
 		Replica: serving.NewHost(serving.HostOptions{Options: options, Relays: func(partition.ID) []string { return nil }}),
-		Holds:   []partition.ID{0}, Folder: folder, Port: listener,
+		Holds:   holds, Folder: folder, Port: listener,
 		Owner: disk.Identity{Cluster: "ranking", Role: "host", Node: "east", Partitions: 1, Groups: 1},
 	})
 	if err != nil {

@@ -1,8 +1,6 @@
 package regional
 
 import (
-	"slices"
-
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -15,20 +13,27 @@ func (n *Node) SetHolds(partitions []partition.ID) { n.holds.Store(&partitions) 
 func (n *Node) Holds() []partition.ID { return *n.holds.Load() }
 
 // adjustCopies makes the copies those of the last SetHolds, and calls added with each new one.
-// It must not run beside a load or a save.
+// It keeps one that may be the last of some publishes; see replica/leaving.go. It must not run beside a load or a save.
 func (n *Node) adjustCopies(added func(partition.ID)) {
 	wanted := n.Holds()
-	for held := range n.Replica.Copies {
-		if !slices.Contains(wanted, held.ID) {
-			n.log.Info("no longer holding a partition", "partition", held.ID)
-			n.Cache.Remove(held.ID)
-			n.Replica.Release(held.ID)
-		}
-	}
 	for _, p := range wanted {
 		if n.Replica.Copy(p) == nil {
 			n.Replica.Hold(clock.Now(), p)
 			added(p)
+		}
+	}
+	for _, p := range n.Replica.Spare(clock.Now(), wanted) {
+		n.log.Info("no longer holding a partition", "partition", p)
+		n.Cache.Remove(p)
+		n.Replica.Release(p)
+	}
+}
+
+// holdLeftovers is for a relay that was stopped before it could give up some partitions. They are loaded, and judged like any other.
+func (n *Node) holdLeftovers() {
+	for _, p := range n.Cache.Saved() {
+		if n.Replica.Copy(p) == nil {
+			n.Replica.Hold(clock.Now(), p)
 		}
 	}
 }

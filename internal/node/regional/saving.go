@@ -34,6 +34,9 @@ const (
 func (n *Node) load(ctx context.Context) {
 	start := clock.Now()
 	n.adjustCopies(func(partition.ID) {})
+	if n.options.Saving == SaveAlways {
+		n.holdLeftovers()
+	}
 	var loads errgroup.Group
 	loads.SetLimit(runtime.GOMAXPROCS(0))
 	for _, p := range n.held() {
