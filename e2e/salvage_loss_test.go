@@ -414,6 +414,29 @@ func TestASalvageTakesTheNewerOfAnExportsRowAndARegions(t *testing.T) {
 	}
 }
 
+// The host stopped before the backup was made, so only the export shows that some of the backup's rows were deleted since.
+func TestRedeleteTakesARowThatOnlyAnExportKnowsToBeDeleted(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, later := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(1000)
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.publishUsers(trainer, 2, later, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 3, later[:20], later[50:])
+	exported, rescued, want := t.TempDir(), t.TempDir(), c.model()
+	c.mustCommand("export", exported, "--file-size", "100B")
+	if output, err := c.salvage(rescued, exported, host.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.mustCommand("import", rescued, "--doubtful", "keep")
+	c.mustCommand("redelete", rescued)
+	if got := c.model(); !maps.EqualFunc(got, want, func(a, b state) bool { return string(a.value) == string(b.value) }) {
+		t.Errorf("the origin has %d rows, which are not the export's %d", len(got), len(want))
+	}
+}
+
 // Only the host is ahead of the backup, so the restored origin takes publishes, and is exported.
 func TestASalvageRefusesAnExportOfARestoredOrigin(t *testing.T) {
 	c := start(t, smallest())

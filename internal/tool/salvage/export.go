@@ -4,6 +4,7 @@ package salvage
 // was made, and they have what was published since, so only the versions of each row can choose between them.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -78,6 +79,38 @@ func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row
 			ours.Set(slot, first, nil)
 		}
 	}
+}
+
+// exportedPosition returns how far the export goes beyond the copies of a partition, which have got to held. The origin
+// judges rows from where it parts from that. It returns held if the export's files may not all be of one history.
+func (f *Folders) exportedPosition(p int, held history.Position) history.Position {
+	if f.export == nil || held.Highest == 0 {
+		return held
+	}
+	pieces, furthest := f.export.Pieces(p), held
+	for _, piece := range pieces {
+		if position := piece.Position(); position.Highest > furthest.Highest {
+			furthest = history.Position{History: held.Join(position.History), Highest: position.Highest}
+			furthest.Restamped = held.Restamped
+		}
+	}
+	if slices.ContainsFunc(pieces, func(piece snapshot.Piece) bool { return !isOneHistory(piece.Position(), furthest) }) {
+		return held
+	}
+	return furthest
+}
+
+// exportedUpTo returns a version up to which the export has every change of a listing, or zero.
+// It has no tombstones, so it knows of a delete by then only by lacking the row.
+func (f *Folders) exportedUpTo(at listing) uint64 {
+	if f.export == nil {
+		return 0
+	}
+	pieces := slices.DeleteFunc(f.export.Pieces(int(at.partition)), func(piece snapshot.Piece) bool { return piece.Table != at.table })
+	if len(pieces) == 0 {
+		return 0
+	}
+	return slices.MinFunc(pieces, func(a, b snapshot.Piece) int { return cmp.Compare(a.First, b.First) }).First
 }
 
 // holds reports whether anything was given of a partition.

@@ -234,6 +234,9 @@ func (f *Folders) Salvage() *snapshot.Salvage {
 			}
 			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
 		}
+		if exported := f.exportedPosition(p, salvaged.Position); exported.Highest > salvaged.Position.Highest {
+			salvaged.Position, published = exported, exported.Highest
+		}
 		if published < salvaged.Position.Highest {
 			salvaged.UnsureFrom = published + 1
 		}
@@ -298,6 +301,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	var deletes snapshot.Deletes
 	if next == 0 {
 		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id)
+		deletes.Forgotten = max(deletes.Forgotten, f.exportedUpTo(at))
 	}
 	if node.Copy(at.partition).Damaged() {
 		node.Close()
