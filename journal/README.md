@@ -228,6 +228,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
+- [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [Dropping a table after an override put the lost rows of every other table in doubt](bug-drop-puts-other-tables-in-doubt.md)
@@ -304,6 +305,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
+- [A relay gave up a partition of which it had the last copy](bug-partition-given-up-before-set-aside.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
