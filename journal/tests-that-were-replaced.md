@@ -304,3 +304,11 @@ The mutant plants what it did, and now names `TestALogIsJudgedByTheIDsOfItsTerms
 
 `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote` took the very steps of the test of [that bug](bug-late-salvage.md), and asserted its wrong outcome. It now loads an earlier release's image first, so that the group has really forgotten, and asserts what it did.
 The case "too many were rescued since" of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost` wanted the newer row to be in doubt, and now wants it taken. New cases hold an older row, another history's and an export's to the doubt.
+
+**Checked** by a tester who did not write them. Both old assertions pinned the bug. The first is as strict, and its old steps now demand the right verdicts. The second is stricter, by a reload and eight cases.
+
+## A list of layouts in two rows
+
+The function `is_listed` of `test_layouts.py` joins [the two rows](bug-old-ranker-after-a-resize.md) that now hold the list. No assertion has changed.
+
+**Checked**, by reading only, by two testers who did not write it. It still fails if the first row is missing, and new tests check that row alone.
