@@ -16,7 +16,7 @@ The same command then finds a group without a leader, and goes on from the later
 
 **Tests.** `TestASecondOverrideDoesNotGoBackToAGivenUpHistoryThatHasALeader`, `TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged` and `TestAnOverrideOfALeaderWaitsForAMemberThatIsLoading`. The first was run on real processes too.
 
-**Cost.** Such a group has no leader for some seconds. If no region had stopped it and it had acknowledged publishes, it is now those that are set aside and merged, and rows that both histories wrote may be in doubt.
+**Cost.** Such a group has no leader for some seconds. At first it gave way even if it had acknowledged publishes since that override, which was [a bug of its own](bug-override-goes-back-to-an-unused-backup.md).
 An override waits while any origin node loads or sets rows aside, even in a group that needs none.
 
 **Left.** An override that is run while the later history's member is down or empty goes on without it, as it was asked to. That member's rows are merged when it returns.

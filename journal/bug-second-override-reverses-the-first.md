@@ -14,4 +14,4 @@ At first that held only for a member that differed from another. A tester then p
 
 **Tests.** `TestASecondOverrideDoesNotGoBackToTheHistoryThatTheFirstGaveUp` and `TestASecondOverrideDoesNotGoBackToTheBackup`.
 
-**Cost.** To go back to the folders from before an override, all three members must be put on them. If two are restored from a backup that is older than some override, and take publishes while the third is away, it is now their rows that are set aside.
+**Cost.** To go back to the folders from before an override, all three members must be put on them. If two are restored from a backup that is older than some override, and take publishes while the third is away, the override [has the operator choose](bug-override-goes-back-to-an-unused-backup.md).

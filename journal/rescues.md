@@ -38,6 +38,7 @@ A member whose group is working ignores such an era, and its leader answers with
 
 Where a group has a leader, the same command logs the override's entry if a region is ahead or a member differs, and begins an era without that member.
 But the leader of a history that an earlier override gave up [stops leading instead](bug-given-up-history-has-a-leader.md), once a member of the later one is back.
+An override gives up only what was written before it: a history that has [taken publishes since](bug-override-goes-back-to-an-unused-backup.md) is outranked only by the operator's choice.
 
 ## 4. An origin remembers a copy that is ahead of it
 

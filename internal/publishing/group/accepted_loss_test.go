@@ -118,18 +118,82 @@ func TestASecondOverrideDoesNotGoBackToAGivenUpHistoryThatHasALeader(t *testing.
 	}
 }
 
-// With no region to stop it, that leader acknowledges publishes. They are merged like a returning disk's.
+// With no region to stop it, that leader acknowledges publishes. It stops only on the operator's choice, and they are merged like a returning disk's.
 func TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged(t *testing.T) {
 	for stays := range 3 {
 		playChecked(t, func(w *world, r *rescues) {
-			r.leadGivenUpHistory(w.machines[stays])
-			w.calm = false
-			w.run(2 * time.Second)
-			w.calm = true
-			w.run(time.Second)
-			r.returnAndOverride(w.machines[stays])
+			survivor := w.machines[stays]
+			r.leadGivenUpHistory(survivor)
+			r.publishAWhile()
+			r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
+			r.expectToBeAsked(survivor)
+			if outcomes := r.choose(survivor); len(outcomes) != 1 || !strings.HasPrefix(outcomes[0], survivor.name+" goes on") {
+				r.violate("%s was chosen, and the override did %q", survivor.name, outcomes)
+			}
+			r.awaitWhole()
+			r.checkRows(r.leader(0), r.merge())
 		})
 	}
+}
+
+// Nothing was written on the backup. The newer folders turned up, and the trainer went on with those.
+func TestAnOverrideDoesNotTakeAWorkingGroupBackToAnUnusedBackup(t *testing.T) {
+	for returns := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			late := w.machines[returns]
+			r.goOnAfterUnusedBackup(late)
+			r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
+			r.run(10 * time.Second)
+			if outcomes := r.overrideRepeatedly(); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
+				r.violate("%s has the unused backup, and the override did %q", late.name, outcomes)
+			}
+			r.awaitWhole()
+			r.checkRows(r.leader(0), 0)
+		})
+	}
+}
+
+// The same, but all three have restarted, so that there is no leader.
+func TestAnOverrideWithoutALeaderAsksBeforeItGivesUpLaterPublishes(t *testing.T) {
+	for returns := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			late := w.machines[returns]
+			r.goOnAfterUnusedBackup(late)
+			for _, m := range w.machines {
+				m.stop(0)
+			}
+			r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
+			r.expectToBeAsked(late)
+			r.changeDisks(map[*machine]*disk.Memory{late: disk.NewMemory()})
+			r.run(10 * time.Second)
+			r.overrideRepeatedly()
+			r.awaitWhole()
+			r.checkRows(r.leader(0), 0)
+		})
+	}
+}
+
+func (r *rescues) goOnAfterUnusedBackup(emptied *machine) {
+	r.restoreAndAccept()
+	r.run(3 * time.Second)
+	r.mountGivenUpHistory(emptied)
+	r.publishAWhile()
+}
+
+func (r *rescues) expectToBeAsked(later *machine) {
+	r.run(10 * time.Second)
+	if outcomes := r.overrideRepeatedly(); len(outcomes) > 0 || r.askedToChoose() != later {
+		r.violate("the choice is the operator's, and the override did %q%s", outcomes, r.plans())
+	}
+}
+
+// overrideRepeatedly does as the command does, until nothing is left to do.
+func (r *rescues) overrideRepeatedly() (outcomes []string) {
+	for range 100 {
+		outcomes = append(outcomes, r.overrideAsOperator(0)...)
+		r.run(100 * time.Millisecond)
+	}
+	return outcomes
 }
 
 // The command would have the leader accept a loss, in an era to which the loading member would give way.
@@ -152,7 +216,12 @@ func TestAnOverrideOfALeaderWaitsForAMemberThatIsLoading(t *testing.T) {
 
 // leadGivenUpHistory starts one machine on an empty folder, and the others on those that an override has given up.
 func (r *rescues) leadGivenUpHistory(emptied *machine) {
-	r.restoreAndOverride()
+	r.restoreAndAccept()
+	r.publishAWhile()
+	r.mountGivenUpHistory(emptied)
+}
+
+func (r *rescues) mountGivenUpHistory(emptied *machine) {
 	returning := map[*machine]*disk.Memory{}
 	for _, m := range r.machines {
 		returning[m] = r.shelves[m][0]
@@ -166,11 +235,7 @@ func (r *rescues) leadGivenUpHistory(emptied *machine) {
 func (r *rescues) returnAndOverride(survivor *machine) {
 	r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
 	r.run(10 * time.Second)
-	var outcomes []string
-	for range 100 { // as the command does, until nothing is left to do
-		outcomes = append(outcomes, r.overrideAsOperator(0)...)
-		r.run(100 * time.Millisecond)
-	}
+	outcomes := r.overrideRepeatedly()
 	if len(outcomes) != 2 || !strings.HasPrefix(outcomes[1], survivor.name+" goes on") {
 		r.violate("%s has followed the first override, and the second did %q", survivor.name, outcomes)
 	}
@@ -178,8 +243,8 @@ func (r *rescues) returnAndOverride(survivor *machine) {
 	r.checkRows(r.leader(0), r.merge())
 }
 
-// restoreAndOverride loses two seconds of publishes to a restore, accepts that, and publishes for as long again.
-func (r *rescues) restoreAndOverride() {
+// restoreAndAccept loses two seconds of publishes to a restore, and accepts that.
+func (r *rescues) restoreAndAccept() {
 	backups := map[*machine]*disk.Memory{}
 	for _, m := range r.machines {
 		backups[m] = m.folder.Clone()
@@ -190,6 +255,9 @@ func (r *rescues) restoreAndOverride() {
 	r.changeDisks(backups)
 	r.awaitWhole()
 	r.leader(0).process.node.RecordOverride(0)
+}
+
+func (r *rescues) publishAWhile() {
 	r.calm = false
 	r.run(2 * time.Second)
 	r.calm = true

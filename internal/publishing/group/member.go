@@ -53,6 +53,8 @@ type member struct {
 	copiedFrom string
 	// loaded says that its rows came from a checkpoint or a snapshot, and that no other member has agreed with them since.
 	loaded bool
+	// replayed says that the machine has been polled since it applied what the log had committed.
+	replayed bool
 
 	// Until it is admitted the member takes no Raft message and sends none. After
 	// that it helps to elect only logs that reach floor. See rejoin.go.
@@ -221,6 +223,7 @@ func (m *member) poll(now time.Duration) {
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
 	hurry := leadership != nil && m.condition.Digesting && m.roundAwaited(now)
+	replayed := m.handed.Index >= m.hard.Commit
 	var condition Condition
 	m.onMachine(func(now time.Duration) {
 		if hurry {
@@ -236,7 +239,7 @@ func (m *member) poll(now time.Duration) {
 			m.reload(now)
 			return
 		}
-		m.condition = condition
+		m.condition, m.replayed = condition, m.replayed || replayed
 		for _, note := range condition.Notes {
 			if leadership != nil && m.leadership == leadership {
 				_ = m.propose(now, note, nil) // notes may be lost

@@ -67,6 +67,8 @@ type answer struct {
 	// those names report, and Differing is its handicap.
 	Leading, Working, Eligible bool `json:",omitempty"`
 	Differing                  int  `json:",omitempty"`
+	// Written is the member's lastWritten. An earlier release gives none.
+	Written int64 `json:",omitempty"`
 	// Pending are the rosters in the log that have not been applied.
 	Pending []roster
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.

@@ -167,6 +167,8 @@ type Condition struct {
 	Warm bool
 	// Reach is how many regions it could feed.
 	Reach int
+	// WrittenAt is when a row was last written or deleted, by the wall clock of the leader of that time.
+	WrittenAt time.Time
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
 }

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -60,6 +61,9 @@ func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Pla
 	if now-g.changedAt < absence {
 		return Plan{Waiting: "the members that are up may yet elect a leader"}
 	}
+	if later := m.rivalWithoutLeader(now); later != "" {
+		return Plan{Waiting: m.operatorMustChoose(later)}
+	}
 	if better := m.betterSurvivor(now); better != "" {
 		return Plan{Waiting: fmt.Sprintf("%s has the better log, and is the one to go on", better)}
 	}
@@ -82,13 +86,15 @@ func (g *group) awaitedForOverride(now time.Duration) (waiting string) {
 
 func (m *member) planAsLeader(now time.Duration) Plan {
 	plan := Plan{Leading: true}
-	switch outsiders := m.outsiders(now); {
+	switch outsiders, later := m.outsiders(now), m.laterOverridden(now); {
 	case m.override != nil || m.latestRoster().Era != m.roster.Era:
 		plan.Waiting = "an override is on its way into its log"
 	case m.awaitedForOverride(now) != "":
 		plan.Waiting = m.awaitedForOverride(now)
-	case m.laterOverridden(now) != "":
-		plan.Action = fmt.Sprintf("stops leading, since %s has followed an override that its own log lacks", m.laterOverridden(now))
+	case m.givesWayTo(now) != "":
+		plan.Action = fmt.Sprintf("stops leading, since %s has followed an override that its own log lacks", m.givesWayTo(now))
+	case later != "" && writtenIn(m.answers[later].Roster, m.answers[later].Written):
+		plan.Waiting = m.operatorMustChoose(later)
 	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
 	case m.roster.voters() < 2: // the era of a lone voter is an override's already
 	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
@@ -108,7 +114,7 @@ func (n *Node) Override(now time.Duration, group int, reached ...string) (outcom
 		return ""
 	}
 	m := n.groups[group].member
-	switch later := m.laterOverridden(now); {
+	switch later := m.givesWayTo(now); {
 	case !plan.Leading:
 		m.goAlone(now)
 	case later != "":
@@ -166,6 +172,47 @@ func (m *member) laterOverridden(now time.Duration) string {
 	return ""
 }
 
+// lastWritten is the second, by the wall clock, of the last write in the member's history. Until that is known, it may be any.
+func (m *member) lastWritten() int64 {
+	if !m.replayed {
+		return math.MaxInt64
+	}
+	return m.condition.WrittenAt.Unix()
+}
+
+// writtenIn reports whether a write, of any history, came after a roster's era began. That goes by wall clocks,
+// so it only bears on which history stands. The other is set aside and merged either way.
+func writtenIn(r roster, written int64) bool { return written > int64(r.Era>>eraRandomBits) }
+
+// givesWayTo is laterOverridden, if this member's history has taken no write since. An override gives up only what was written before it.
+func (m *member) givesWayTo(now time.Duration) string {
+	if later := m.laterOverridden(now); later != "" && !writtenIn(m.answers[later].Roster, m.lastWritten()) {
+		return later
+	}
+	return ""
+}
+
+// rivalWithoutLeader names a member of a later era, if that would outrank a history which has taken writes since the era began.
+// The members on both sides find that, so that each gives the same reason.
+func (m *member) rivalWithoutLeader(now time.Duration) string {
+	if later := m.laterOverridden(now); later != "" && m.latestRoster().Era < m.answers[later].Roster.Era && m.givesWayTo(now) == "" {
+		return later
+	}
+	nodes := len(m.node.options.Nodes)
+	for _, node := range m.differing(now) {
+		if a := m.answers[node]; a.Eligible && a.Differing >= nodes && m.handicap(now) < nodes && writtenIn(m.latestRoster(), a.Written) {
+			return m.name()
+		}
+	}
+	return ""
+}
+
+func (m *member) operatorMustChoose(later string) string {
+	return fmt.Sprintf("%[1]s has followed an override that other members lack, but those have taken publishes since, so you must choose. "+
+		"To go on from theirs, restart %[1]s on an empty folder, and keep its own for `freshet salvage`. "+
+		"To go on from %[1]s's log, stop the other origin nodes, override with `--group %[2]d`, and start them again", later, m.number)
+}
+
 // giveWay leaves a leader as if it had heard of a later roster before it was admitted.
 // Its follower cannot elect another alone, so the override goes on as in any group without a leader.
 func (m *member) giveWay(now time.Duration, later roster) {
@@ -219,15 +266,17 @@ func (m *member) goAlone(now time.Duration) {
 	}})
 }
 
+// eraRandomBits are the low bits of an era. The rest is the second in which it began, or a later one.
+const eraRandomBits = 24
+
 // nextEra is above the given era and all that the node has heard of. The wall clock also puts it above those that
 // a restore has lost, which saves a second override if a member of one returns. Two that begin at once still differ.
 func (m *member) nextEra(era uint64) uint64 {
-	const randomBits = 24
 	for _, a := range m.answers {
 		era = max(era, a.Roster.Era)
 	}
-	era = max(era, uint64(max(m.node.options.Wall().Unix(), 0))<<randomBits)
-	return era + 1 + m.node.options.Random.Uint64N(1<<randomBits)
+	era = max(era, uint64(max(m.node.options.Wall().Unix(), 0))<<eraRandomBits)
+	return era + 1 + m.node.options.Random.Uint64N(1<<eraRandomBits)
 }
 
 // outsiders names the nodes that are up with a member of another history, which no override has left out yet.

@@ -349,6 +349,9 @@ func (r *rescues) recover() bool {
 	for r.now < since || r.unwhole(since) != "" {
 		r.run(2 * time.Second)
 		r.overrideAsOperator(0)
+		if later := r.askedToChoose(); later != nil && r.now >= since {
+			r.choose(later)
+		}
 		if r.now < since+60*time.Second {
 			continue
 		}
@@ -360,6 +363,34 @@ func (r *rescues) recover() bool {
 	r.calm = true
 	r.awaitWhole()
 	return true
+}
+
+// askedToChoose returns the machine that an override names when it leaves the choice of a history to the operator.
+func (r *rescues) askedToChoose() *machine {
+	for _, m := range r.machines {
+		if p := m.process; p != nil {
+			if name, _, asks := strings.Cut(p.node.PlanOverride(p.clock(), 0, r.names...).Waiting, " has followed an override"); asks {
+				return r.machine(name)
+			}
+		}
+	}
+	return nil
+}
+
+// choose follows the override's advice on how to go on from one machine's log.
+func (r *rescues) choose(survivor *machine) (outcomes []string) {
+	r.counts["histories chosen by the operator"]++
+	for _, m := range r.machines {
+		if m != survivor {
+			m.keepDown()
+		}
+	}
+	r.run(4 * time.Second)
+	outcomes = r.overrideAsOperator(0)
+	for _, m := range r.machines {
+		m.bringUp()
+	}
+	return outcomes
 }
 
 func (r *rescues) plans() (all string) {
