@@ -96,3 +96,45 @@ func TestALostDeleteIsMadeAgainThoughItsTombstoneIsGone(t *testing.T) {
 		})
 	}
 }
+
+// A new cluster is loaded from an older folder. Then a newer one turns up, which has deleted rows and dropped their tombstones.
+func TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids, host := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Hosts[0]
+	c.publishUsers(trainer, 1, ids, nil)
+	c.awaitEqual(trainer)
+	behind := c.moveAway(host)[host]
+	c.startAll(host)
+	c.awaitEqual(trainer)
+	c.publishUsers(trainer, 2, nil, ids[60:])
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.dropTombstones(host)
+	salvage := func(folders ...string) string {
+		rescued := t.TempDir()
+		if output, err := c.salvage(rescued, folders...); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return rescued
+	}
+	older, newer := salvage(behind), salvage(host.Data)
+	joint := []string{salvage(behind, host.Data), salvage(host.Data, behind)}
+	c.restartOn(nil, c.Origins...)
+	c.await(func() error {
+		_, err := c.command("init", "--abandon-regions")
+		return err
+	})
+	c.mustCommand("import", older)
+	expect := func(counts string, arguments ...string) {
+		t.Helper()
+		if output := c.mustCommand(append([]string{"redelete"}, arguments...)...); !regexp.MustCompile(`users +` + counts + `\n`).MatchString(output) {
+			t.Errorf("want %s, and got %s", counts, output)
+		}
+	}
+	expect(`0 +0 +40`, newer, "--doubtful", "take") // by itself it cannot show that it ever had those rows
+	for _, both := range joint {
+		expect(`0 +40 +0`, both, "--doubtful", "keep")
+	}
+	expect(`40 +0 +0`, joint[0], "--doubtful", "take")
+	c.must(c.originHas(c.origin(), trainer, "users", ids))
+}

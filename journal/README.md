@@ -255,6 +255,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
 - [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
+- [A new cluster kept rows that a newer region had deleted and forgotten](bug-forgotten-delete-in-a-new-cluster.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [A second override went back to a history that the first had given up, if that had a leader](bug-given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)

@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"slices"
+
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
@@ -10,15 +12,17 @@ import (
 //
 // A frontier cannot choose between two copies: on a full link it stands still while rows arrive. And a
 // row that one copy lacks may have been deleted, if that copy has dropped the tombstones up to the row's version.
-func merge(into, from *rowset.Set, id row.Table) {
+// It returns the ids of the rows that it has left out for that reason.
+func merge(into, from *rowset.Set, id row.Table) (outlived []uint64) {
 	ours, theirs := into.Table(id), from.Table(id)
 	into.RaiseCeiling(from.Ceiling())
 	for slot := range ours.Scan(row.Range{}.Keys()) {
 		r := into.Read(ours, slot)
 		if into.Damaged() {
-			return
+			return nil
 		}
 		if _, present := theirs.Find(r.Key); !present && r.Version <= max(from.Horizon, theirs.Dropped) {
+			outlived = append(outlived, id.ID(r.Key))
 			ours.Remove(slot)
 		}
 	}
@@ -30,15 +34,18 @@ func merge(into, from *rowset.Set, id row.Table) {
 			ours.Set(own, r.Version, r.Value)
 		case !present && r.Version > max(into.Horizon, ours.Dropped):
 			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
+		case !present:
+			outlived = append(outlived, id.ID(r.Key))
 		}
 	}
 	into.Advance(max(into.Frontier, from.Frontier))
 	into.RaiseHorizon(from.Horizon)
 	ours.SetDropped(max(ours.Dropped, theirs.Dropped))
+	return outlived
 }
 
-// deletesOf returns what a set knows to be deleted from one table.
-func deletesOf(rows *rowset.Set, id row.Table) snapshot.Deletes {
+// deletesOf returns what a set knows to be deleted from one table, given what the merges into it have left out.
+func deletesOf(rows *rowset.Set, id row.Table, outlived []uint64) snapshot.Deletes {
 	table := rows.Table(id)
 	deletes := snapshot.Deletes{Forgotten: uint64(rows.Forgotten(id))}
 	for slot := range table.Scan(row.Range{}.Keys()) {
@@ -46,5 +53,10 @@ func deletesOf(rows *rowset.Set, id row.Table) snapshot.Deletes {
 			deletes.Tombstones = append(deletes.Tombstones, snapshot.Tombstone{ID: id.ID(r.Key), Version: uint64(r.Version)})
 		}
 	}
+	slices.Sort(outlived)
+	deletes.Outlived = slices.DeleteFunc(slices.Compact(outlived), func(leftOut uint64) bool {
+		_, present := table.Find(id.Key(leftOut)) // a third copy had it from later
+		return present
+	})
 	return deletes
 }

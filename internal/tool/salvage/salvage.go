@@ -49,7 +49,7 @@ type Folders struct {
 
 	mu sync.Mutex
 	// open holds a partition in memory while one of its tables is being listed.
-	open map[listing]*exporter.Node
+	open map[listing]*mergedPartition
 	// deletes holds those of a listing that has ended, until they are taken.
 	deletes map[listing]snapshot.Deletes
 }
@@ -89,6 +89,12 @@ func (h held) comparable(other held) bool {
 	return !h.mixed && !other.mixed && !h.from.Guessed() && !other.from.Guessed() && (ours == theirs || ours == history.Term{} || theirs == history.Term{})
 }
 
+// mergedPartition is a node that holds one partition, and the ids that the merging of its copies has left out.
+type mergedPartition struct {
+	*exporter.Node
+	outlived []uint64
+}
+
 type listing struct {
 	table     string
 	partition partition.ID
@@ -97,7 +103,7 @@ type listing struct {
 // Open locks the folders, and reads them through to find the copies of each partition.
 // It fails unless they are of one cluster, and have followed one history.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
-	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*exporter.Node{}}
+	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*mergedPartition{}}
 	f.deletes = map[listing]snapshot.Deletes{}
 	var origins []disk.FS
 	for _, folder := range folders {
@@ -300,7 +306,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	page.Checksum = sum.OfList(request, page)
 	var deletes snapshot.Deletes
 	if next == 0 {
-		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id)
+		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id, node.outlived)
 		deletes.Forgotten = max(deletes.Forgotten, f.exportedUpTo(at))
 	}
 	if node.Copy(at.partition).Damaged() {
@@ -327,7 +333,7 @@ func (f *Folders) takeDeletes(table string, p int) snapshot.Deletes {
 }
 
 // take returns the partition as the listing's last page left it, or else loads it.
-func (f *Folders) take(at listing, table row.Table) (*exporter.Node, error) {
+func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 	f.mu.Lock()
 	node := f.open[at]
 	delete(f.open, at)
@@ -345,20 +351,21 @@ func (f *Folders) take(at listing, table row.Table) (*exporter.Node, error) {
 }
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
-func (f *Folders) loadMerged(p partition.ID, table row.Table) (*exporter.Node, error) {
+func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition, error) {
 	if len(f.copies[p]) == 0 {
 		empty := f.newNode()
 		empty.Hold(0, p)
-		return empty, nil
+		return &mergedPartition{Node: empty}, nil
 	}
-	merged, err := f.load(f.copies[p][0].folder, p)
+	first, err := f.load(f.copies[p][0].folder, p)
 	if err != nil {
 		return nil, err
 	}
+	merged := &mergedPartition{Node: first}
 	for _, other := range f.copies[p][1:] {
 		node, err := f.load(other.folder, p)
 		if err == nil {
-			merge(merged.Copy(p).Partition.Rows, node.Copy(p).Partition.Rows, table)
+			merged.outlived = append(merged.outlived, merge(merged.Copy(p).Partition.Rows, node.Copy(p).Partition.Rows, table)...)
 			if node.Copy(p).Damaged() {
 				err = errDamaged
 			}

@@ -13,11 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -29,7 +31,13 @@ type Deletes struct {
 	// Forgotten is a version after which every delete left a tombstone. A row that is older, and that the copies lack, was deleted.
 	Forgotten  uint64
 	Tombstones []Tombstone
+	// Outlived has the ids of rows that one copy had, and that another had deleted and forgotten. Their own
+	// cluster's origin can tell that by its versions. To any other they are offered as tombstones.
+	Outlived []uint64
 }
+
+// outlivedSuffix makes the name and label of a file for Deletes.Outlived, which exists only if there are any.
+const outlivedSuffix = ".outlived"
 
 // total shows a flipped bit anywhere in d.
 func (d Deletes) total() uint64 {
@@ -53,6 +61,13 @@ func (s *Salvage) deletesFile(table client.Table, partition int) (name, label st
 func (e Export) writeDeletes(s slice) error {
 	deletes := e.Salvage.TakeDeletes(s.table.Name, s.partition)
 	name, label := e.Salvage.deletesFile(s.table, s.partition)
+	if len(deletes.Outlived) > 0 {
+		if err := checkpoint.Write(e.Folder, name+outlivedSuffix, label+outlivedSuffix, func(w io.Writer) error {
+			return binary.Write(w, binary.LittleEndian, deletes.Outlived)
+		}); err != nil {
+			return err
+		}
+	}
 	return checkpoint.Write(e.Folder, name, label, func(w io.Writer) error {
 		return errors.Join(binary.Write(w, binary.LittleEndian, deletes.Forgotten), binary.Write(w, binary.LittleEndian, deletes.Tombstones))
 	})
@@ -75,10 +90,26 @@ func (m Import) readDeletes(salvage *Salvage, s slice) (deletes Deletes, _ error
 		}
 		return err
 	})
+	if err == nil && m.isForeign(salvage) {
+		err = checkpoint.Read(folder, name+outlivedSuffix, label+outlivedSuffix, func(r io.Reader) error {
+			packed, err := io.ReadAll(r)
+			for ; len(packed) >= 8; packed = packed[8:] {
+				deletes.Tombstones = append(deletes.Tombstones, Tombstone{binary.LittleEndian.Uint64(packed), deletes.Forgotten})
+			}
+			return err
+		})
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
 	if err != nil {
 		err = fmt.Errorf("%w: copy the file again, or salvage again", err)
 	}
 	return deletes, err
+}
+
+func (m Import) isForeign(salvage *Salvage) bool {
+	return !salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID()))
 }
 
 // checkDeletes finds a bad file of deletes before any row has changed.
@@ -102,7 +133,7 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 	}
 	m.Progress.begin("looking for lost deletes")
 	partitions := len(files.salvage.Partitions)
-	return eachSlice(ctx, files.tables, partitions, func(ctx context.Context, s slice) error {
+	err := eachSlice(ctx, files.tables, partitions, func(ctx context.Context, s slice) error {
 		deletes, err := m.readDeletes(files.salvage, s)
 		if err != nil {
 			return err
@@ -122,6 +153,58 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 		}
 		return m.offerAbsences(ctx, files.salvage, s, deletes, intact)
 	})
+	if err != nil || !m.Redelete || !m.isForeign(files.salvage) {
+		return err
+	}
+	return eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
+		return m.countForeignAbsences(ctx, files.salvage, s)
+	})
+}
+
+// countForeignAbsences is offerAbsences for a salvage of another cluster, against which no row can be judged.
+// The slice is the origin's, which may have another number of partitions.
+func (m *importer) countForeignAbsences(ctx context.Context, salvage *Salvage, s slice) error {
+	known, err := m.ids.keys(s)
+	if err != nil {
+		return err
+	}
+	table, forgot := idOf(s.table), make([]bool, len(salvage.Partitions))
+	for p := range forgot {
+		if len(forgot) == m.ids.partitions && p != s.partition {
+			continue
+		}
+		deletes, err := m.readDeletes(salvage, slice{s.table, p})
+		if err != nil {
+			return err
+		}
+		forgot[p] = deletes.Forgotten != 0
+		for _, tombstone := range deletes.Tombstones {
+			if key := table.Key(tombstone.ID); int(partition.Of(key, m.ids.partitions)) == s.partition {
+				known = append(known, uint64(key))
+			}
+		}
+	}
+	if !slices.Contains(forgot, true) {
+		return nil
+	}
+	slices.Sort(known)
+	request := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true, ForRescue: true}
+	for {
+		page, err := patiently(ctx, m.Origin.List, request)
+		if err != nil {
+			return err
+		}
+		absent := 0
+		for _, id := range page.Ids {
+			if _, found := slices.BinarySearch(known, uint64(table.Key(id))); !found && forgot[partition.Of(table.Key(id), len(forgot))] {
+				absent++
+			}
+		}
+		m.count(s.table, func(o *Outcome) { o.Kept += absent })
+		if request.From = page.Next; page.Next == 0 {
+			return nil
+		}
+	}
 }
 
 // reportForgotten tells the origin that a slice's rows have all been offered, so that an older salvage adds none that this one lacks.
@@ -130,7 +213,7 @@ func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slic
 	switch {
 	case m.Redelete || request.DryRun:
 		return nil
-	case !salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())):
+	case m.isForeign(salvage):
 		return m.reportForeignDeletes(ctx, salvage, s, deletes, intact)
 	case request.Guessed || request.Highest == 0 || deletes.Forgotten == 0:
 		return nil
