@@ -227,7 +227,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
-- [A salvage can add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md) (open)
+- [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)

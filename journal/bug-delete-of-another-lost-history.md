@@ -1,6 +1,6 @@
-# A salvage can add a row that another lost history had deleted later
+# A salvage could add a row that another lost history had deleted later
 
-**Open.** It takes two lost histories, and a delete whose tombstone no copy has any more.
+It took two lost histories, and a delete whose tombstone no copy has any more.
 
 **How it showed.** A row was added, and lost in a restore. On the restored origin a trainer deleted that id, and the tombstone was dropped. The origin was restored again, and both histories' salvages were imported. The row came back as `ADDED`.
 
@@ -8,7 +8,14 @@
 
 **Cause.** The second history lacks every row that the first added, deleted or not. Without the tombstone nothing says which ids its trainer deleted, and the [record of forgotten deletes](bug-forgotten-delete-between-salvages.md) bears only on rows of its own history.
 
-**Test.** `TestARowOfOneLostHistoryStaysDeletedByAnother` is expected to fail.
+**Fix.** No copy can tell that row from the others. So once a copy has been offered that may have forgotten deletes since its history parted from another, each row that the other would add is in doubt (`forgetsDeletesAfter` in [`ledger/forgotten.go`](../internal/publishing/ledger/forgotten.go)).
+The group's own forgotten deletes have that effect too. In the other order of imports, `redelete` counts the row as `UNKNOWN TO THE SALVAGE`.
 
-**What is left to try.** No copy can tell that row from the others, so the most that a fix can do is to put all that the first history added in doubt. A region cannot even show that there were deletes, since every override raises its horizon.
-That was not built: it would stop an import whose rows are nearly always right, and `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` asks for them to be taken.
+**Tests.** `TestARowOfOneLostHistoryStaysDeletedByAnother`. One case of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` had asked for such rows to be taken, from the same evidence.
+It now expects doubt, and two new cases expect them to be taken where the other history can have forgotten no delete.
+
+**Cost.** Such an import fails until the operator chooses, though its rows are nearly always right. `--doubtful take` adds the deleted row with them.
+A history that took publishes before an override counts as having forgotten deletes, since the override raises its copies' horizon.
+
+**Run again.** Of 150,000 random orders, four had shown this, and none does now. In one, with or without the fix, a row stayed that a third history had deleted:
+the salvage that was imported had never had the row, and its origin knew of the delete only from an import. What an origin records of forgotten deletes is not salvaged, so import the first salvage again.

@@ -18,4 +18,4 @@ After a second override, every row in which the regions differed was in doubt. N
 The guide now says to export before taking them.
 
 Random orders of restores, overrides, imports and dropped tombstones were played on a ledger, 200,000 times, and each verdict was checked against the time at which the value was first written.
-They found [one way](bug-rescued-row-passes-for-a-later-write.md) to overwrite a newer value with nothing in doubt. They also found [an open bug](bug-delete-of-another-lost-history.md).
+They found [one way](bug-rescued-row-passes-for-a-later-write.md) to overwrite a newer value with nothing in doubt. They also found [another bug](bug-delete-of-another-lost-history.md).

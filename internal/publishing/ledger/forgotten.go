@@ -6,6 +6,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 
@@ -136,7 +137,10 @@ func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from histor
 		}
 		upTo := f.UpTo
 		if f.From.Highest != 0 {
-			upTo = min(upTo, history.LastShared(from, f.From))
+			shared := history.LastShared(from, f.From)
+			if upTo = min(upTo, shared); shared < from.Highest && f.forgetsDeletesAfter(shared) {
+				o.perhaps = math.MaxUint64 // the two have parted, and that one may have deleted any row that this one added
+			}
 		}
 		o.perhaps = max(o.perhaps, upTo)
 		if f.Settled {
@@ -144,6 +148,12 @@ func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from histor
 		}
 	}
 	return o
+}
+
+// forgetsDeletesAfter reports whether the copy's history went on from a version, and may have made deletes of which the copy has no tombstone.
+// An override raises every copy's horizon, but one that came straight after that version hides no delete.
+func (f Forgotten) forgetsDeletesAfter(version row.Version) bool {
+	return version < min(f.UpTo, f.From.Highest) && !isOnlyRestamped(row.Row{Version: f.UpTo}, f.From, version)
 }
 
 // weigh returns the verdict on a salvaged row. Only one that the group lacks, and might add, is judged anew.

@@ -7,7 +7,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // An older copy has rows 1 to 4, of which the group lacks the last two. A newer copy has been offered, and had none of them.
@@ -33,7 +32,16 @@ func TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped(t *testing.T) {
 		"it had dropped them":      {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest, true) }, Superseded},
 		"it left rows in doubt":    {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest, false) }, Doubtful},
 		"they had not reached it":  {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest), o.lost.Highest-1, true) }, Lost},
-		"it is of another history": {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest-1), o.lost.Highest+5, true) }, Lost},
+		"it is of another history": {func(o overridden) { offer(o, branch(o, 5, o.lost.Highest-1), o.lost.Highest+5, true) }, Doubtful},
+		"it is of another history, and has forgotten no delete since they parted": {func(o overridden) {
+			offer(o, branch(o, 5, o.lost.Highest-1), o.lost.Highest-1, true)
+		}, Lost},
+		"it is of another history, which began with an override": {func(o overridden) {
+			overridden := o.lost.Highest.NextEra(noon)
+			other := branch(o, 5, o.lost.Highest-1).History
+			other.Restamped = overridden
+			offer(o, other.At(overridden+9), overridden, true)
+		}, Lost},
 		"it is offered again and again": {func(o overridden) {
 			for range 2 * maxForgotten {
 				offer(o, o.lost, o.lost.Highest, true)
@@ -91,9 +99,6 @@ func TestASecondSalvageOfAnotherClusterAddsNoRowThatTheFirstMayHaveDeleted(t *te
 // One lost history added row 3. The origin was restored, a trainer deleted that row, and its tombstone was dropped. Then that
 // history was lost too. Its copy has been offered, and merely lacks the row, as it lacks every other that the first had added.
 func TestARowOfOneLostHistoryStaysDeletedByAnother(t *testing.T) {
-	if knownbug.StillFails(t, "the deleted row comes back") {
-		return
-	}
 	o := newOverridden(t)
 	fork := o.history.TermOf(o.version).After
 	deleted := o.lost.Highest.Next(noon.Add(time.Hour / 2))
