@@ -22,7 +22,9 @@ func (c cluster) rollBackDisks(folders map[*local.Process]string, nodes ...*loca
 		c.must(os.RemoveAll(node.Data))
 		if folder, given := folders[node]; given {
 			c.must(restore(node.Data, folder))
-			c.must(os.RemoveAll(filepath.Join(node.Data, disk.OriginalFile)))
+			data, err := disk.OS(node.Data)
+			c.must(err)
+			c.must(disk.MarkOriginal(data))
 		}
 	}
 	c.startAll(nodes...)
@@ -54,6 +56,23 @@ func TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride(t *testing.T) {
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.SetCut("europe", c.Origins, false)
 	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
+}
+
+// The backup was made before an upgrade, by a release that did not mark its folders.
+func TestAnOriginOnABackupWithoutMarksWaitsForEveryRelay(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.Cuttable = 0, true
+	c := start(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	backups := c.backUpOrigin()
+	for _, folder := range backups {
+		c.must(os.RemoveAll(filepath.Join(folder, disk.OriginalFile)))
+	}
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.SetCut("europe", c.Origins, true)
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`started on copies of its folders`)
+	c.expectNoAcknowledgement(trainer.publisher)
 }
 
 // The third member was down since before the backup, and its folder is no copy.

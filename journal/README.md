@@ -212,6 +212,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A parametrized embedding was published with autocast's rounding](bug-autocast-rounds-a-weight.md)
+- [A backup from before the upgrade was not seen to be a copy](bug-backup-from-before-the-mark.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)

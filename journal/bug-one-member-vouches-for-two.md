@@ -18,6 +18,6 @@ Members tell each other whether their folders are copies, and the lighter check 
 `TestOneCopyAmongTheVotersLeavesEnoughOriginalsAndTwoDoNot`, `TestARelayThatMissedTheLogsLastTenSecondsDoesNotBearItOut`, `TestARelayWhoseHostIsAheadDoesNotBearTheLogOut`.
 
 **Cost.** A restart of two members now waits for the regions as one of three does. So does a loss of power on a link so thin that seals rest for over 4 s, if no region is whole.
-Answers have a new field. A member of an earlier release counts as on an original, and vouches as before.
+Answers have a new field. A member that still runs an earlier release counts as on an original, and vouches as before.
 
 **Left.** A member counts as up for 3 s after the last question that it answered, [however late that is read](bug-old-answer-after-a-pause.md). The rest, on disks that were rolled back, is [an open bug](bug-only-witness-out-of-reach.md).

@@ -16,7 +16,7 @@ It is enough that [two members](bug-one-member-vouches-for-two.md) are running a
 **Tests.** `TestARestoredOriginWaitsForTheWordOfItsOnlyRegion`, `TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride`, `TestACopyOfAFolderIsToldFromTheOriginal`.
 
 **Cost.** An origin that is moved to new disks all at once publishes nothing while any relay is missing, until an override. So too after each restart of the whole, on a file system whose inode numbers change from mount to mount.
-One small file is synced each minute. A folder from before this release has no such file, and is not seen to be a copy.
+One small file is synced each minute. A folder from before this release has no such file, and [counts as a copy](bug-backup-from-before-the-mark.md).
 
 **What is left.** A disk that is rolled back beneath its file system, as from a volume's snapshot, keeps its inodes.
 Take a second world, in which the origin lost power at the moment of the snapshot, stayed down, and starts now with the same regions cut off. Every bit on its disks, every clock and every message is the same in both worlds, so it does the same in both.

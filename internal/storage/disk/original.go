@@ -26,12 +26,13 @@ func MarkOriginal(folder FS) error {
 // MarkCopy makes a folder count as a copy until MarkOriginal. It is for an empty one, which is about to be filled from others.
 func MarkCopy(folder FS) error { return WriteNote(folder, OriginalFile, "not yet") }
 
-// IsCopy reports whether a folder's files have been copied since MarkOriginal. It cannot see a disk that
-// was copied or rolled back beneath its file system, and says no for a folder that was never marked.
+// IsCopy reports whether a folder's files may be copies. It cannot see a disk that was copied or rolled back beneath its file system.
+// Only the mark speaks for them: a folder of a release that made none looks just like a backup of it, or like one that left the mark out.
 func IsCopy(folder FS) bool {
 	file, err := folder.Open(OriginalFile)
 	if err != nil {
-		return false
+		names, err := folder.List()
+		return err != nil || len(names) > 0
 	}
 	defer file.Close()
 	text, _ := io.ReadAll(io.LimitReader(file, maxIdentityBytes))

@@ -38,3 +38,19 @@ func TestACopyOfAFolderIsToldFromTheOriginal(t *testing.T) {
 	check(os.WriteFile(filepath.Join(root, "moved", OriginalFile), old, 0o600))
 	expect("moved", true, "a backup was written over it")
 }
+
+func TestFilesWithoutAMarkCountAsCopiesUntilTheyAreMarked(t *testing.T) {
+	folder, err := OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteNote(folder, "log", "of an earlier release"); err != nil {
+		t.Fatal(err)
+	}
+	if !IsCopy(folder) {
+		t.Error("files that nothing speaks for are taken for originals")
+	}
+	if err := MarkOriginal(folder); err != nil || IsCopy(folder) {
+		t.Errorf("the folder is still a copy after it was marked, with error %v", err)
+	}
+}
