@@ -15,3 +15,7 @@ Nothing but TCP bounds the bytes in flight, which were up to three round trips o
 **Test.** `TestASuccessorLeavesRoomForWhatAPausedNodesKernelResends` is expected to fail.
 
 **What is left to try.** Bound a node's bytes in flight to some time at its rate, and have whoever gains a share leave room for that much until the kernel must have given up. No fix has been tried.
+The room must stay free in every window that could hold the resend, which is for about 16 s after the gain. It need not be there at once, since nobody spends between the pause and the gain.
+A start and a sublease are gains too. So by arithmetic a bound of one second would leave a tenth of the link unused after each, which the tests of a full link do not allow. A gain that its giver has confirmed, with nothing in flight, would need no room.
+
+**Not tested.** The same may happen when a running node loses its lease, with a relay's loan or sublease, and under an `egress` budget.
