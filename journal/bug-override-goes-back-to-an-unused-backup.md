@@ -24,3 +24,6 @@ For a choice the command changes nothing in that group, and fails with the steps
 
 **Left.** The comparison is of wall clocks. One that is wrong by more than the time from the override to the last publish can have the other history stand. The one that loses is set aside and merged, as ever.
 Members that restart, and then hear of an era that has left their ids out, set their rows aside with no further override, as before.
+
+**What went wrong at first.** A tester of the fix showed that a history with two overrides, and no write after the second, passed for an unused backup. The other's leader stood unasked, and 100 deleted rows came back.
+A leader that lacks both eras now asks, even if that history was in truth unused: `TestAHistoryThatWasOverriddenTwiceDoesNotPassForAnUnusedBackup`.

@@ -173,6 +173,25 @@ func TestAnOverrideWithoutALeaderAsksBeforeItGivesUpLaterPublishes(t *testing.T)
 	}
 }
 
+// The history that was kept has taken publishes between its two overrides, and none after the second.
+func TestAHistoryThatWasOverriddenTwiceDoesNotPassForAnUnusedBackup(t *testing.T) {
+	for stays := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			survivor := w.machines[stays]
+			r.restoreAndAccept()
+			r.publishAWhile()
+			r.run(2 * time.Second)
+			r.choose(survivor)
+			r.awaitWhole()
+			r.run(2 * time.Second)
+			r.mountGivenUpHistory(survivor)
+			r.publishAWhile()
+			r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
+			r.expectToBeAsked(survivor)
+		})
+	}
+}
+
 func (r *rescues) goOnAfterUnusedBackup(emptied *machine) {
 	r.restoreAndAccept()
 	r.run(3 * time.Second)

@@ -93,7 +93,7 @@ func (m *member) planAsLeader(now time.Duration) Plan {
 		plan.Waiting = m.awaitedForOverride(now)
 	case m.givesWayTo(now) != "":
 		plan.Action = fmt.Sprintf("stops leading, since %s has followed an override that its own log lacks", m.givesWayTo(now))
-	case later != "" && writtenIn(m.answers[later].Roster, m.answers[later].Written):
+	case later != "" && m.mayHaveGoneOn(m.answers[later]):
 		plan.Waiting = m.operatorMustChoose(later)
 	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
 	case m.roster.voters() < 2: // the era of a lone voter is an override's already
@@ -183,6 +183,12 @@ func (m *member) lastWritten() int64 {
 // writtenIn reports whether a write, of any history, came after a roster's era began. That goes by wall clocks,
 // so it only bears on which history stands. The other is set aside and merged either way.
 func writtenIn(r roster, written int64) bool { return written > int64(r.Era>>eraRandomBits) }
+
+// mayHaveGoneOn reports whether a later era's history may have taken writes since the first override that this member lacks.
+// A roster tells only of the last two eras, so if the member lacks both, the first may have begun at any time.
+func (m *member) mayHaveGoneOn(later heard) bool {
+	return later.Roster.Parent > m.roster.Era || writtenIn(later.Roster, later.Written)
+}
 
 // givesWayTo is laterOverridden, if this member's history has taken no write since. An override gives up only what was written before it.
 func (m *member) givesWayTo(now time.Duration) string {
