@@ -312,3 +312,11 @@ The case "too many were rescued since" of `TestARescuedRowIsComparedByTheVersion
 The function `is_listed` of `test_layouts.py` joins [the two rows](bug-old-ranker-after-a-resize.md) that now hold the list. No assertion has changed.
 
 **Checked**, by reading only, by two testers who did not write it. It still fails if the first row is missing, and new tests check that row alone.
+
+## An override that asks, and a row of another lost history
+
+- `TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged` expected a working majority to be outranked unasked. It now expects [the refusal](bug-override-goes-back-to-an-unused-backup.md), makes the choice, and checks the same rows.
+- The simulation's operator follows that refusal's advice.
+- The case "it is of another history" of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` wanted a row taken on the very evidence of [a bug](bug-delete-of-another-lost-history.md). It now wants doubt, and two new cases want the row taken.
+
+**Checked** by a tester who did not write them. The first and third were wrong, and are as strict now. The second is looser in principle, since it does not check that the question was needed, but no usual seed reaches it.
