@@ -2,7 +2,7 @@
 
 **Open.** It is fixed for writes, however many. It is left for deletes: once a group has deleted over 524,288 rows since the override, and a partition over a sixteenth of its own,
 the salvaged rows which that partition lacks are in doubt. `--doubtful take` then brings deleted rows back, and `keep` leaves out rows that only the lost history had added.
-It is also left after a rescue of over a million rows from an origin disk whose log ended in entries that a later salvage's history lacks. That case has no test of its own.
+It is also left after a rescue of over a million rows from an origin disk whose log ended in entries that a later salvage's history lacks. `TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt` shows that.
 
 **How it showed.** A region was cut off through a restore, an override and the other region's salvage. The trainer went on. When the region returned, the guide said to import its rows with `--doubtful take`.
 

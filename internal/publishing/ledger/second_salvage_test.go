@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // One region had the row's first lost change, and another its second.
@@ -138,4 +139,31 @@ func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An origin disk was merged first. Its log ended in entries that were never committed, and a region has a later leader's change.
+func TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt(t *testing.T) {
+	if knownbug.StillFails(t, "after a large rescue") {
+		return
+	}
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	fork := f.mustApply(changeOfRow(noon, 1, 1))
+	committed, tail, newer := fork.Next(noon.Add(time.Second)), fork.Next(noon.Add(2*time.Second)), fork.Next(noon.Add(3*time.Second))
+	lost := f.history.Begin(history.Term{ID: 5, After: fork})
+	region := lost.Begin(history.Term{ID: 6, After: committed}).At(newer)
+	f.mustApply(OverrideEntry(anHourLater, 7, 0), nil)
+	f.mustApply(SourcesEntry(f.version, table, []row.Row{{Key: table.Key(1), Version: committed}}, lost.At(tail)), nil)
+	entry, err := changeOfRow(anHourLater, 1, 5)
+	f.mustApply(AsRescue(entry, f.version), err)
+	expectTaken := func(when string) {
+		salvaged := row.Row{Key: table.Key(1), Version: newer, Value: []byte{9, 0, 0, 0}}
+		if got, ok := f.View().Judge(table, []row.Row{salvaged}, region); !ok || got[0].Verdict != Lost {
+			t.Fatalf("%s, the region's newer row is not taken: %+v", when, got)
+		}
+	}
+	expectTaken("while the rescued row is remembered")
+	f.rescued.size += maxRescued
+	f.mustApply(SourcesEntry(f.version, table, nil, lost.At(tail)), nil)
+	expectTaken("after a large rescue")
 }
