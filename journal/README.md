@@ -230,6 +230,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
+- [Some deletes that only an export knows of are not made again](bug-deletes-that-an-export-still-misses.md) (open)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [Dropping a table after an override put the lost rows of every other table in doubt](bug-drop-puts-other-tables-in-doubt.md)
