@@ -320,3 +320,9 @@ The function `is_listed` of `test_layouts.py` joins [the two rows](bug-old-ranke
 - The case "it is of another history" of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` wanted a row taken on the very evidence of [a bug](bug-delete-of-another-lost-history.md). It now wants doubt, and two new cases want the row taken.
 
 **Checked** by a tester who did not write them. The first and third were wrong, and are as strict now. The second is looser in principle, since it does not check that the question was needed, but no usual seed reaches it.
+
+## Disks that were rolled back, again
+
+The function `rollBackDisks` no longer removes the folder's mark, since [a folder without one now counts as a copy](bug-backup-from-before-the-mark.md). It writes a valid one.
+
+**Checked**, by reading only, by a tester who did not write it. The origin starts in the same state as before, and no assertion has changed.
