@@ -13,4 +13,4 @@
 
 **Cost.** `import` and `redelete` list the origin's ids for any salvage that has an export.
 
-**Left.** Such a delete is [still missed](bug-deletes-that-an-export-still-misses.md) in a partition of which no folder was given, or if both it and the backup were made between the first and the last file of that table's partition.
+**Later.** Such a delete was [still missed](bug-deletes-that-an-export-still-misses.md) in a partition of which no folder was given, or if both it and the backup were made between the first and the last file of that table's partition.

@@ -43,11 +43,11 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 }
 
 func (c *redeleteCommand) report(outcomes []snapshot.Outcome) error {
-	columns, doubtful, unknown := newColumns(), 0, 0
+	columns, doubtful, unknown, undecided := newColumns(), 0, 0, 0
 	fmt.Fprintln(columns, "TABLE\tDELETED\tIN DOUBT\tUNKNOWN TO THE SALVAGE")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\n", o.Table, o.Deleted, o.DoubtfulDeletes, o.Kept)
-		doubtful, unknown = doubtful+o.DoubtfulDeletes, unknown+o.Kept
+		doubtful, unknown, undecided = doubtful+o.DoubtfulDeletes, unknown+o.Kept, undecided+o.Undecided
 	}
 	if unknown > 0 {
 		fmt.Fprintf(columns, "%d rows are kept that the salvage lacks: they may have been deleted, or the origin may have added them since.\n", unknown)
@@ -55,8 +55,12 @@ func (c *redeleteCommand) report(outcomes []snapshot.Outcome) error {
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was deleted.")
 	}
-	if err := columns.Flush(); err != nil || doubtful == 0 || c.Doubtful == "keep" {
+	if err := columns.Flush(); err != nil || doubtful+undecided == 0 || c.Doubtful == "keep" {
 		return err
+	}
+	if doubtful == 0 {
+		return fmt.Errorf("%d rows were kept that the salvaged export lacks. It is from an earlier release, and does not say whether it looked for them before or after "+
+			"the origin's backup was made: have the trainer delete those that should go, and run this again with --doubtful keep", undecided)
 	}
 	return fmt.Errorf("%d rows were kept, because the origin may have written them after the salvaged copies deleted them: "+
 		"run this again with --doubtful take to delete them, or --doubtful keep to leave them", doubtful)

@@ -23,6 +23,12 @@ func (f *Folders) checkExport() error {
 		return err
 	}
 	for p, copies := range f.copies {
+		var furthest history.Position
+		for _, c := range copies {
+			if c.position.Highest > furthest.Highest {
+				furthest = c.position
+			}
+		}
 		for _, piece := range f.export.Pieces(p) {
 			for _, c := range copies {
 				if c.mixed || c.from.Guessed() || c.position.Highest != 0 && !isOneHistory(piece.Position(), c.position) {
@@ -30,6 +36,10 @@ func (f *Folders) checkExport() error {
 						"salvage that folder by itself, and import it afterwards", p, c.folder)
 				}
 			}
+		}
+		if _, ok := f.exportedPosition(p, furthest); !ok {
+			return fmt.Errorf("its files of partition %d are not known to be of one history, as when an export goes on after a restore, "+
+				"so they cannot show which rows were deleted: give another export, or none", p)
 		}
 	}
 	return nil
@@ -42,25 +52,28 @@ func isOneHistory(export, held history.Position) bool {
 	return term != history.Term{} && term == held.TermOf(shared) && export.Highest.Era() <= held.Highest.Era()
 }
 
-// mergeExport leaves in a set the newer state of each row of one table.
-func (f *Folders) mergeExport(into *rowset.Set, at listing, id row.Table) error {
+// mergeExport leaves in a set the newer state of each row of one table. It returns as of when the export had each key.
+func (f *Folders) mergeExport(into *rowset.Set, at listing, id row.Table) (spans []snapshot.Span, _ error) {
 	tables := f.Tables()
 	table := tables[slices.IndexFunc(tables, func(t client.Table) bool { return t.Name == at.table })]
 	for _, piece := range f.export.Pieces(int(at.partition)) {
 		if piece.Table != at.table {
 			continue
 		}
-		rows, err := f.export.Read(table, piece)
+		parts, err := f.export.Read(table, piece)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		mergePiece(into, id, piece, rows)
+		for _, part := range parts {
+			mergePiece(into, id, part.Piece, part.Rows)
+			spans = append(spans, snapshot.Span{From: part.From, First: part.First, Last: part.Last})
+		}
 	}
-	return nil
+	return spans, nil
 }
 
-// mergePiece is merge for one file of an export. A row that it lacks was deleted, if it is no newer than the file's first version.
-// The set's horizon stays, since the file says nothing of other keys.
+// mergePiece is merge for one part of an export. A row that it lacks was deleted, if it is no newer than the part's first version.
+// The set's horizon stays, since the part says nothing of other keys.
 func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row.Row) {
 	ours, first, exported := into.Table(id), row.Version(piece.First), map[row.Key]bool{}
 	into.RaiseCeiling(row.Version(piece.Last))
@@ -81,23 +94,30 @@ func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row
 	}
 }
 
-// exportedPosition returns how far the export goes beyond the copies of a partition, which have got to held. The origin
-// judges rows from where it parts from that. It returns held if the export's files may not all be of one history.
-func (f *Folders) exportedPosition(p int, held history.Position) history.Position {
-	if f.export == nil || held.Highest == 0 {
-		return held
+// exportedPosition returns how far the export goes beyond the copies of a partition, which have got to held, or to nowhere if
+// there are none. The origin judges rows from where it parts from that. It reports whether the export's files are all of one history.
+func (f *Folders) exportedPosition(p int, held history.Position) (history.Position, bool) {
+	if f.export == nil {
+		return held, true
 	}
-	pieces, furthest := f.export.Pieces(p), held
-	for _, piece := range pieces {
-		if position := piece.Position(); position.Highest > furthest.Highest {
-			furthest = history.Position{History: held.Join(position.History), Highest: position.Highest}
+	return furthestOf(f.export.Pieces(p), held)
+}
+
+// furthestOf is exportedPosition. An export does not say which override it has followed, which only puts more rows in doubt.
+func furthestOf(pieces []snapshot.Piece, held history.Position) (_ history.Position, ok bool) {
+	furthest := held
+	for _, piece := range slices.SortedFunc(slices.Values(pieces), func(a, b snapshot.Piece) int { return cmp.Compare(a.Last, b.Last) }) {
+		position := piece.Position()
+		shared := min(position.Highest, furthest.Highest)
+		if term := position.TermOf(position.Highest); position.Highest != 0 && term == (history.Term{}) || position.TermOf(shared) != furthest.TermOf(shared) {
+			return held, false
+		}
+		if position.Highest > furthest.Highest {
+			furthest = history.Position{History: furthest.Join(position.History), Highest: position.Highest}
 			furthest.Restamped = held.Restamped
 		}
 	}
-	if slices.ContainsFunc(pieces, func(piece snapshot.Piece) bool { return !isOneHistory(piece.Position(), furthest) }) {
-		return held
-	}
-	return furthest
+	return furthest, true
 }
 
 // exportedUpTo returns a version up to which the export has every change of a listing, or zero.

@@ -93,6 +93,8 @@ func (h held) comparable(other held) bool {
 type mergedPartition struct {
 	*exporter.Node
 	outlived []uint64
+	// exported says as of when the export that was merged into it had each key.
+	exported []snapshot.Span
 }
 
 type listing struct {
@@ -229,7 +231,7 @@ func (f *Folders) Close() (err error) {
 // Salvage says where each partition's rows are from.
 func (f *Folders) Salvage() *snapshot.Salvage {
 	salvage := &snapshot.Salvage{ClusterID: f.id, Partitions: make([]snapshot.SalvagedPartition, len(f.copies))}
-	salvage.HasDeletes, salvage.TakeDeletes = true, f.takeDeletes
+	salvage.HasDeletes, salvage.HasExport, salvage.TakeDeletes = true, f.export != nil, f.takeDeletes
 	for p, copies := range f.copies {
 		salvaged := &salvage.Partitions[p]
 		var published row.Version
@@ -240,7 +242,7 @@ func (f *Folders) Salvage() *snapshot.Salvage {
 			}
 			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
 		}
-		if exported := f.exportedPosition(p, salvaged.Position); exported.Highest > salvaged.Position.Highest {
+		if exported, _ := f.exportedPosition(p, salvaged.Position); exported.Highest > salvaged.Position.Highest {
 			salvaged.Position, published = exported, exported.Highest
 		}
 		if published < salvaged.Position.Highest {
@@ -307,7 +309,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	var deletes snapshot.Deletes
 	if next == 0 {
 		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id, node.outlived)
-		deletes.Forgotten = max(deletes.Forgotten, f.exportedUpTo(at))
+		deletes.Forgotten, deletes.Exported = max(deletes.Forgotten, f.exportedUpTo(at)), node.exported
 	}
 	if node.Copy(at.partition).Damaged() {
 		node.Close()
@@ -343,7 +345,7 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 	}
 	node, err := f.loadMerged(at.partition, table)
 	if err == nil && f.export != nil {
-		if err = f.mergeExport(node.Copy(at.partition).Partition.Rows, at, table); err != nil {
+		if node.exported, err = f.mergeExport(node.Copy(at.partition).Partition.Rows, at, table); err != nil {
 			node.Close()
 		}
 	}

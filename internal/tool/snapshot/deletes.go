@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -34,7 +35,28 @@ type Deletes struct {
 	// Outlived has the ids of rows that one copy had, and that another had deleted and forgotten. Their own
 	// cluster's origin can tell that by its versions. To any other they are offered as tombstones.
 	Outlived []uint64
+	// Exported is in order, and covers all keys if an export was among the copies. An export has no tombstones,
+	// so a row that the copies lack did not exist at its span's version, which may be later than Forgotten.
+	Exported []Span
 }
+
+// absentAt returns the first and the last of the versions at one of which a row that the copies lack did not exist.
+func (d Deletes) absentAt(key row.Key) (first, last uint64) {
+	span := spanOf(d.Exported, key)
+	return max(d.Forgotten, span.First), max(d.Forgotten, span.Last)
+}
+
+// lastAbsent returns the highest version that absentAt can.
+func (d Deletes) lastAbsent() uint64 {
+	last := d.Forgotten
+	for _, span := range d.Exported {
+		last = max(last, span.Last)
+	}
+	return last
+}
+
+// exportedSuffix makes the name and label of a file for Deletes.Exported.
+const exportedSuffix = ".exported"
 
 // outlivedSuffix makes the name and label of a file for Deletes.Outlived, which exists only if there are any.
 const outlivedSuffix = ".outlived"
@@ -44,6 +66,9 @@ func (d Deletes) total() uint64 {
 	sum := d.Forgotten
 	for _, tombstone := range d.Tombstones {
 		sum += tombstone.ID + tombstone.Version
+	}
+	for _, span := range d.Exported {
+		sum += span.From + span.First + span.Last
 	}
 	return sum
 }
@@ -64,6 +89,13 @@ func (e Export) writeDeletes(s slice) error {
 	if len(deletes.Outlived) > 0 {
 		if err := checkpoint.Write(e.Folder, name+outlivedSuffix, label+outlivedSuffix, func(w io.Writer) error {
 			return binary.Write(w, binary.LittleEndian, deletes.Outlived)
+		}); err != nil {
+			return err
+		}
+	}
+	if e.Salvage.HasExport {
+		if err := checkpoint.Write(e.Folder, name+exportedSuffix, label+exportedSuffix, func(w io.Writer) error {
+			return binary.Write(w, binary.LittleEndian, deletes.Exported)
 		}); err != nil {
 			return err
 		}
@@ -90,6 +122,16 @@ func (m Import) readDeletes(salvage *Salvage, s slice) (deletes Deletes, _ error
 		}
 		return err
 	})
+	if err == nil && salvage.HasExport {
+		err = checkpoint.Read(folder, name+exportedSuffix, label+exportedSuffix, func(r io.Reader) error {
+			packed, err := io.ReadAll(r)
+			if err == nil {
+				deletes.Exported = make([]Span, len(packed)/binary.Size(Span{}))
+				_, err = binary.Decode(packed, binary.LittleEndian, deletes.Exported)
+			}
+			return err
+		})
+	}
 	if err == nil && m.isForeign(salvage) {
 		err = checkpoint.Read(folder, name+outlivedSuffix, label+outlivedSuffix, func(r io.Reader) error {
 			packed, err := io.ReadAll(r)
@@ -177,7 +219,7 @@ func (m *importer) countForeignAbsences(ctx context.Context, salvage *Salvage, s
 		if err != nil {
 			return err
 		}
-		forgot[p] = deletes.Forgotten != 0
+		forgot[p] = deletes.lastAbsent() != 0
 		for _, tombstone := range deletes.Tombstones {
 			if key := table.Key(tombstone.ID); int(partition.Of(key, m.ids.partitions)) == s.partition {
 				known = append(known, uint64(key))
@@ -215,23 +257,30 @@ func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slic
 		return nil
 	case m.isForeign(salvage):
 		return m.reportForeignDeletes(ctx, salvage, s, deletes, intact)
-	case request.Guessed || request.Highest == 0 || deletes.Forgotten == 0:
+	case request.Guessed || request.Highest == 0 || deletes.lastAbsent() == 0:
 		return nil
 	}
 	settled := request.UnsureFrom == 0 || deletes.Forgotten < request.UnsureFrom
 	m.count(s.table, func(o *Outcome) { settled = settled && o.Doubtful == 0 })
-	batch.SetForgotten(request, uint32(s.partition), deletes.Forgotten, settled)
-	if request.Forgotten.UpTo != deletes.Forgotten || !intact() {
-		return errFlipped
+	report := func(upTo func() uint64, settled bool) error {
+		request := m.newRescue(salvage, s)
+		batch.SetForgotten(request, uint32(s.partition), upTo(), settled)
+		if request.Forgotten.UpTo != upTo() || !intact() {
+			return errFlipped
+		}
+		_, err := patiently(ctx, m.Origin.Rescue, request)
+		return err
 	}
-	_, err := patiently(ctx, m.Origin.Rescue, request)
-	return err
+	if err := report(func() uint64 { return deletes.Forgotten }, settled); err != nil || deletes.lastAbsent() == deletes.Forgotten {
+		return err
+	}
+	return report(deletes.lastAbsent, false) // the export has every change up to there only of some keys
 }
 
 // reportForeignDeletes is reportForgotten for a salvage of another cluster, whose tombstones leave no trace at the origin either.
 func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
 	lastDelete := func() uint64 {
-		last := deletes.Forgotten
+		last := deletes.lastAbsent()
 		for _, tombstone := range deletes.Tombstones {
 			last = max(last, tombstone.Version)
 		}
@@ -256,7 +305,7 @@ func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
 func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, deletesIntact func() bool) error {
-	if deletes.Forgotten == 0 || m.newRescue(salvage, s).Highest == 0 {
+	if deletes.lastAbsent() == 0 || m.newRescue(salvage, s).Highest == 0 {
 		return nil // nothing is forgotten, or the origin's versions say nothing of what the copies had
 	}
 	known, err := m.ids.keys(s)
@@ -275,22 +324,21 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 		if err != nil {
 			return err
 		}
-		pick := func() (absent []Tombstone) {
+		pick := func() (earliest, latest []Tombstone) {
 			for _, id := range page.Ids {
 				if _, found := slices.BinarySearch(known, uint64(table.Key(id))); !found {
-					absent = append(absent, Tombstone{id, deletes.Forgotten})
+					first, last := deletes.absentAt(table.Key(id))
+					earliest, latest = append(earliest, Tombstone{id, first}), append(latest, Tombstone{id, last})
 				}
 			}
-			return absent
+			return earliest, latest
 		}
-		if absent := pick(); len(absent) > 0 {
-			counts, err := m.offerDeletes(ctx, salvage, s, absent, true, func() bool {
-				return slices.Equal(absent, pick()) && total(known) == knownTotal && deletesIntact() && answer.CheckList(request, page) == nil
-			})
-			if err != nil {
-				return err
-			}
-			m.count(s.table, func(o *Outcome) { o.Kept += int(counts.Doubtful) })
+		earliest, latest := pick()
+		if err := m.offerAbsent(ctx, salvage, s, earliest, latest, func() bool {
+			again, _ := pick()
+			return slices.Equal(earliest, again) && total(known) == knownTotal && deletesIntact() && answer.CheckList(request, page) == nil
+		}); err != nil {
+			return err
 		}
 		if request.From = page.Next; page.Next == 0 {
 			return nil
@@ -298,15 +346,48 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 	}
 }
 
-// offerDeletes offers tombstones, or rows that are only absent. Those stay if they are in doubt, whatever the operator says.
-// Once the request has its checksum, intact is asked whether the deletes are still what they should be.
-func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool, intact func() bool) (*freshetv1.RescueResponse, error) {
+// offerAbsent offers rows as of the earliest version at which each may have been found absent.
+// Those that would be deleted only as of the latest are undecided: the origin may have added them after they were looked for.
+func (m *importer) offerAbsent(ctx context.Context, salvage *Salvage, s slice, earliest, latest []Tombstone, intact func() bool) error {
+	if len(earliest) == 0 {
+		return nil
+	}
+	var atMost *freshetv1.RescueResponse
+	if !slices.Equal(earliest, latest) {
+		request := m.newDeletes(salvage, s, latest, true)
+		request.DryRun = true
+		batch.SumRescue(request)
+		var err error
+		if atMost, err = patiently(ctx, m.Origin.Rescue, request); err != nil {
+			return err
+		}
+	}
+	counts, err := m.offerDeletes(ctx, salvage, s, earliest, true, intact)
+	if err != nil {
+		return err
+	}
+	undecided := max(0, int(atMost.GetDeleted())-int(counts.Deleted))
+	m.count(s.table, func(o *Outcome) {
+		o.Kept, o.Undecided = o.Kept+int(max(counts.Doubtful, atMost.GetDoubtful()))+undecided, o.Undecided+undecided
+	})
+	return nil
+}
+
+// newDeletes returns a request that has no checksum yet.
+func (m *importer) newDeletes(salvage *Salvage, s slice, deletes []Tombstone, absent bool) *freshetv1.RescueRequest {
 	request := m.newRescue(salvage, s)
 	request.Absent, request.TakeDoubtful = absent, m.TakeDoubtful && !absent
 	request.DryRun = request.DryRun || !m.Redelete
 	for _, deleted := range deletes {
 		request.Deletes, request.Versions = append(request.Deletes, deleted.ID), append(request.Versions, deleted.Version)
 	}
+	return request
+}
+
+// offerDeletes offers tombstones, or rows that are only absent. Those stay if they are in doubt, whatever the operator says.
+// Once the request has its checksum, intact is asked whether the deletes are still what they should be.
+func (m *importer) offerDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool, intact func() bool) (*freshetv1.RescueResponse, error) {
+	request := m.newDeletes(salvage, s, deletes, absent)
 	batch.SumRescue(request)
 	if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: deletes}).total() || !intact() {
 		return nil, errFlipped

@@ -223,7 +223,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		pages, piece.Next, piece.Last = append(pages, page), page.Next, page.AsOf
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
-	piece.First, piece.Terms = pages[0].AsOf, formatTerms(pages[len(pages)-1].Terms)
+	piece.First, piece.Terms = pages[0].AsOf, formatTerms(termsOf(pages))
 	var err error
 	if piece.sealedLayout, err = e.sealedLayout(ctx, s.table, pages); err != nil {
 		return piece, err
@@ -260,6 +260,9 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 	}
 	if e.Salvage != nil {
 		header.Metadata[salvagedKey] = "true"
+	}
+	if versions := formatPages(piece.From, pages); versions != "" {
+		header.Metadata[pagesKey] = versions
 	}
 	if piece.sealedLayout != "" {
 		header.Metadata[layoutKey+table.Name+".0"] = piece.sealedLayout

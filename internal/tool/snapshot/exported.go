@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -59,6 +60,73 @@ func formatTerms(terms []*freshetv1.RescueRequest_Term) string {
 	return strings.Join(words, " ")
 }
 
+// termsOf returns those of the last page, or none if the origin may have been restored between two of the pages.
+func termsOf(pages []*freshetv1.ListResponse) []*freshetv1.RescueRequest_Term {
+	var before history.Position
+	for _, page := range pages {
+		at := Piece{Last: page.AsOf, Terms: formatTerms(page.Terms)}.Position()
+		if history.LastShared(before, at) < before.Highest {
+			return nil
+		}
+		before = at
+	}
+	return pages[len(pages)-1].Terms
+}
+
+// Span says that an export has the rows from one key on, up to the next span's, as each was at some version from First to Last.
+type Span struct{ From, First, Last uint64 }
+
+// spanOf returns the one that has a key, of spans that are in order. It is zero if none does.
+func spanOf(spans []Span, key row.Key) Span {
+	at, found := slices.BinarySearchFunc(spans, uint64(key), func(s Span, key uint64) int { return cmp.Compare(s.From, key) })
+	if !found {
+		at--
+	}
+	if at < 0 {
+		return Span{}
+	}
+	return spans[at]
+}
+
+// formatPages returns the text for pagesKey, or nothing if the piece's own version says it all.
+func formatPages(from uint64, pages []*freshetv1.ListResponse) string {
+	var words []string
+	for i, page := range pages {
+		if i == 0 || page.AsOf != pages[i-1].AsOf {
+			words = append(words, fmt.Sprintf("%x:%d", from, page.AsOf))
+		}
+		from = page.Next
+	}
+	if len(words) == 1 {
+		return ""
+	}
+	return strings.Join(words, " ")
+}
+
+// Part is some of a piece, whose versions and range of keys are narrowed to those of its rows.
+type Part struct {
+	Piece
+	Rows []row.Row
+}
+
+// splitPiece makes a part of each page in the text for pagesKey, or of the whole piece if there is none.
+func splitPiece(piece Piece, pages string, rows []row.Row) (parts []Part, _ error) {
+	if pages == "" {
+		return []Part{{piece, rows}}, nil
+	}
+	slices.SortFunc(rows, func(a, b row.Row) int { return cmp.Compare(a.Key, b.Key) })
+	for _, word := range slices.Backward(strings.Fields(pages)) {
+		if _, err := fmt.Sscanf(word, "%x:%d", &piece.From, &piece.First); err != nil {
+			return nil, fmt.Errorf("its %s: %w", pagesKey, err)
+		}
+		piece.Last = piece.First
+		at, _ := slices.BinarySearchFunc(rows, row.Key(piece.From), func(r row.Row, key row.Key) int { return cmp.Compare(r.Key, key) })
+		parts, rows, piece.Next = append(parts, Part{piece, rows[at:]}), rows[:at], piece.From
+	}
+	slices.Reverse(parts)
+	return parts, nil
+}
+
 // Position returns the history that a piece was read from, as far back as it is recorded.
 func (p Piece) Position() history.Position {
 	position := history.Position{Highest: row.Version(p.Last)}
@@ -72,8 +140,9 @@ func (p Piece) Position() history.Position {
 	return position
 }
 
-// Read returns all the rows of a piece of a table.
-func (e *Exported) Read(table client.Table, piece Piece) (rows []row.Row, err error) {
+// Read returns all the rows of a piece of a table, in parts that are in the order of their keys.
+func (e *Exported) Read(table client.Table, piece Piece) (_ []Part, err error) {
+	var rows []row.Row
 	s := &source{path: filepath.Join(e.folder, piece.File), listed: &piece}
 	defer func() {
 		if err != nil {
@@ -105,5 +174,5 @@ func (e *Exported) Read(table client.Table, piece Piece) (rows []row.Row, err er
 			rows = append(rows, row.Row{Key: idOf(table).Key(id), Version: row.Version(versions[i]), Value: read.stored[int64(i)*part.width:][:part.width]})
 		}
 	}
-	return rows, nil
+	return splitPiece(piece, s.header.Metadata[pagesKey], rows)
 }

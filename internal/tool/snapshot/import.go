@@ -59,6 +59,8 @@ type Outcome struct {
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
+	// Undecided counts those of Kept that were deleted unless the origin added them while one file of a salvaged export was being read.
+	Undecided int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
 	// Unsealed says that the table has held a module, and that load_dense will refuse the weights that the files gave it.

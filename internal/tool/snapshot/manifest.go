@@ -28,6 +28,8 @@ const (
 	roundedKey = "freshet.rounded"
 	// layoutKey, and a tensor's name, gives the layout under which a layer 0 was sealed.
 	layoutKey = "freshet.layout."
+	// pagesKey gives each page's first key and version, as FROM:VERSION with spaces between, if the versions differ. Earlier releases left it out.
+	pagesKey = "freshet.pages"
 	// salvagedKey is present if the rows were read from data folders.
 	salvagedKey = "freshet.salvaged"
 )

@@ -24,6 +24,8 @@ type Salvage struct {
 	Partitions []SalvagedPartition `json:"partitions"`
 	// HasDeletes says that each table has a file of Deletes for each partition. An earlier release wrote none.
 	HasDeletes bool `json:"has_deletes,omitempty"`
+	// HasExport says that an export was among the copies, and that each of those files has another beside it for Deletes.Exported.
+	HasExport bool `json:"has_export,omitempty"`
 	// TakeDeletes is for Export, which calls it once it has listed those rows.
 	TakeDeletes func(table string, partition int) Deletes `json:"-"`
 }
