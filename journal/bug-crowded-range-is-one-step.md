@@ -17,6 +17,8 @@ A digest is a sum over rows. So when a publish replaces a row that is owed, the 
 The result is the number that an earlier release gets, and no entry has changed, so members of both releases can be compared.
 
 **Tests.** `TestChosenIDsMakeNoLongStepOfADigest` and `TestADigestThatIsReadInPiecesIsThatOfAnEarlierRelease`.
+At first a piece was sized by its table's width, which is zero for dense layers, so any number of those were still one step. A tester found that by reading.
+Each layer now counts for its own bytes: `TestLayersWithChosenIDsMakeNoLongStepOfADigest`, in which one step read all 28 MiB.
 
 **Cost.** A second pass over each range's index. A round takes one more step for each further piece, and a write to an owed row hashes it twice.
 

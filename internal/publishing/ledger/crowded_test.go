@@ -116,3 +116,37 @@ func TestADigestThatIsReadInPiecesIsThatOfAnEarlierRelease(t *testing.T) {
 		}
 	}
 }
+
+// A table of dense layers has no width, so only the layers themselves tell how much a step reads.
+func TestLayersWithChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
+	dense := row.NewTable("towers", row.FP32, 0)
+	sizes := []int{pieceBytes + 4, 3 << 20, 4, 3 << 20, 3 << 20, pieceBytes + 4, 3 << 20}
+	f := newFixture(t)
+	f.Confirm(0)
+	for i, size := range sizes {
+		b := batch.Batch{Table: dense, IDs: []uint64{dense.ID(row.Key(6 * i))}, Values: make([]byte, size)}
+		entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.applyAll(entry)
+	}
+	f.applyAll(f.BeginDigest(7))
+	want := f.running
+	for _, held := range f.copies {
+		want.Sum += held.Digest(row.Range{})
+	}
+	for f.running.Round != 0 {
+		held, layers, bytes := f.copies[f.at].Partition.Rows.Table(dense), 0, 0
+		for slot := range held.Scan(f.keys.Keys()) {
+			layers, bytes = layers+1, bytes+len(held.Row(slot).Value)
+		}
+		if layers > 1 && bytes > pieceBytes {
+			t.Errorf("one step digests %d layers of %d bytes, and should at most %d", layers, bytes, pieceBytes)
+		}
+		f.applyAll([]byte{kindStepDigest})
+	}
+	if f.finished != want {
+		t.Errorf("the digest is %v, and should be %v", f.finished, want)
+	}
+}

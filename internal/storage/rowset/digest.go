@@ -30,12 +30,17 @@ func (s *Set) Digest(keys row.KeyRun) (sum uint64) {
 func (s *Set) Shortened(keys row.Span, bytes int) row.Span {
 	const keyAndVersion = 16
 	for _, table := range s.tables {
-		most := max(1, bytes/(table.ID().Width()+keyAndVersion))
-		if table.Len() <= most {
+		id := table.ID()
+		if !id.Dense() && table.Len()*(id.Width()+keyAndVersion) <= bytes {
 			continue
 		}
+		rows, left := 0, bytes
 		for slot := range table.Scan(keys.Keys()) {
-			if most--; most < 0 {
+			rows, left = rows+1, left-id.Width()-keyAndVersion
+			if id.Dense() {
+				left -= len(table.Row(slot).Value)
+			}
+			if left < 0 && rows > 1 {
 				keys.Last = min(keys.Last, max(table.Row(slot).Key, keys.First+1)-1) // a damaged key may lie anywhere
 				break
 			}
