@@ -42,7 +42,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		setAside := o.asides.describe(s.Group)
 		if !s.Seated && s.Waiting == "" {
 			if len(setAside) > 0 {
-				groups = append(groups, &report.Group{Group: uint32(s.Group), SetAside: setAside, Waiting: "it has no seat"})
+				groups = append(groups, &report.Group{Group: uint32(s.Group), SetAside: setAside, Seatless: true, Waiting: "it has no seat"})
 			}
 			continue
 		}

@@ -119,6 +119,9 @@ func (m *merger) addGroup(number uint32) {
 			}
 			group.Version = max(group.Version, member.Version)
 			m.warnOfDivergence(node.Name, member)
+			if member.Seatless {
+				continue
+			}
 			if member.Leading {
 				group.Leader = node.Name
 			}

@@ -144,6 +144,18 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 	}
 }
 
+func TestANodeThatKeepsOnlyAFolderOfAGroupIsNotWaitedFor(t *testing.T) {
+	s := newScene(2)
+	s.origins[2].Groups[0] = &report.Group{SetAside: []string{"in a folder"}, Seatless: true, Waiting: "it has no seat"}
+	status := s.status(t)
+	if len(status.Warnings) != 1 || status.Warnings[0].Code != "origin_rows_aside" {
+		t.Errorf("want a warning of the folder alone, and got %v", status.Warnings)
+	}
+	if members := status.Groups[0].Members; len(members) != 2 {
+		t.Errorf("the members are %v", members)
+	}
+}
+
 func TestTheBudgetInForceIsTheHighestObeyed(t *testing.T) {
 	s := newScene(2)
 	s.origins[1].Sender.Links[0].BudgetBitsPerSecond = 20e6

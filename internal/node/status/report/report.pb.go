@@ -877,7 +877,9 @@ type Group struct {
 	// It takes none because it has started on a copy of its folder, and these relays have not spoken since.
 	AwaitedRelays []string `protobuf:"bytes,42,rep,name=awaited_relays,json=awaitedRelays,proto3" json:"awaited_relays,omitempty"`
 	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
-	SetAside      []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier release.
+	Seatless      bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *Group) GetSetAside() []string {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *Group) GetSeatless() bool {
+	if x != nil {
+		return x.Seatless
+	}
+	return false
 }
 
 // Sender is what origin nodes and relays both report.
@@ -1799,7 +1808,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x87\x03\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xa3\x03\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1815,7 +1824,8 @@ const file_report_proto_rawDesc = "" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12#\n" +
 	"\rawaits_region\x18) \x01(\bR\fawaitsRegion\x12%\n" +
 	"\x0eawaited_relays\x18* \x03(\tR\rawaitedRelays\x12\x1b\n" +
-	"\tset_aside\x18\t \x03(\tR\bsetAside\"\xf3\x01\n" +
+	"\tset_aside\x18\t \x03(\tR\bsetAside\x12\x1a\n" +
+	"\bseatless\x18+ \x01(\bR\bseatless\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
