@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"io"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -134,6 +137,13 @@ func TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten(t *testing.
 	expect(`0 +0 +40`, newer, "--doubtful", "take") // by itself it cannot show that it ever had those rows
 	for _, both := range joint {
 		expect(`0 +40 +0`, both, "--doubtful", "keep")
+	}
+	lists, _ := filepath.Glob(filepath.Join(joint[1], "*.outlived"))
+	for _, list := range lists {
+		c.must(os.Remove(list))
+	}
+	if output, err := c.command("redelete", joint[1], "--doubtful", "take"); err == nil || !strings.Contains(output, ".outlived") {
+		t.Errorf("a salvage that has lost its lists of those rows passes for whole: %v: %s", err, output)
 	}
 	expect(`40 +0 +0`, joint[0], "--doubtful", "take")
 	c.must(c.originHas(c.origin(), trainer, "users", ids))

@@ -58,7 +58,7 @@ func (d Deletes) lastAbsent() uint64 {
 // exportedSuffix makes the name and label of a file for Deletes.Exported.
 const exportedSuffix = ".exported"
 
-// outlivedSuffix makes the name and label of a file for Deletes.Outlived, which exists only if there are any.
+// outlivedSuffix makes the name and label of a file for Deletes.Outlived. See Salvage.HasOutlived.
 const outlivedSuffix = ".outlived"
 
 // total shows a flipped bit anywhere in d.
@@ -86,12 +86,10 @@ func (s *Salvage) deletesFile(table client.Table, partition int) (name, label st
 func (e Export) writeDeletes(s slice) error {
 	deletes := e.Salvage.TakeDeletes(s.table.Name, s.partition)
 	name, label := e.Salvage.deletesFile(s.table, s.partition)
-	if len(deletes.Outlived) > 0 {
-		if err := checkpoint.Write(e.Folder, name+outlivedSuffix, label+outlivedSuffix, func(w io.Writer) error {
-			return binary.Write(w, binary.LittleEndian, deletes.Outlived)
-		}); err != nil {
-			return err
-		}
+	if err := checkpoint.Write(e.Folder, name+outlivedSuffix, label+outlivedSuffix, func(w io.Writer) error {
+		return binary.Write(w, binary.LittleEndian, deletes.Outlived)
+	}); err != nil {
+		return err
 	}
 	if e.Salvage.HasExport {
 		if err := checkpoint.Write(e.Folder, name+exportedSuffix, label+exportedSuffix, func(w io.Writer) error {
@@ -140,7 +138,7 @@ func (m Import) readDeletes(salvage *Salvage, s slice) (deletes Deletes, _ error
 			}
 			return err
 		})
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) && !salvage.HasOutlived {
 			err = nil
 		}
 	}

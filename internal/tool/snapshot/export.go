@@ -87,7 +87,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	}
 	manifest := &Manifest{Layout: layout, Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
 	if e.Salvage != nil {
-		manifest.Layout = salvageLayout
+		manifest.Layout, manifest.Salvage.HasOutlived = salvageLayout, e.Salvage.HasDeletes
 	}
 	for _, table := range tables {
 		manifest.Tables = append(manifest.Tables, table.Name)

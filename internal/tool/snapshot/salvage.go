@@ -26,6 +26,8 @@ type Salvage struct {
 	HasDeletes bool `json:"has_deletes,omitempty"`
 	// HasExport says that an export was among the copies, and that each of those files has another beside it for Deletes.Exported.
 	HasExport bool `json:"has_export,omitempty"`
+	// HasOutlived says that each file of Deletes has one for Deletes.Outlived beside it. An earlier release wrote none that would be empty.
+	HasOutlived bool `json:"has_outlived,omitempty"`
 	// TakeDeletes is for Export, which calls it once it has listed those rows.
 	TakeDeletes func(table string, partition int) Deletes `json:"-"`
 }

@@ -1,0 +1,13 @@
+# A salvage that had lost a file left deleted rows in a new cluster
+
+**How it showed.** A salvage's `*.outlived` files were removed, as by a copy that missed them. `redelete --doubtful take` into a new cluster succeeded, and left the 40 rows that those listed.
+
+**Found by** a tester, who read the code.
+
+**Cause.** [That file](bug-forgotten-delete-in-a-new-cluster.md) was written only if it had ids, so a missing one read as empty.
+
+**Fix.** It is always written, and the manifest says so (`Salvage.HasOutlived` in [`snapshot/salvage.go`](../internal/tool/snapshot/salvage.go)). An import or `redelete` into another cluster fails without it, before any row has changed.
+
+**Test.** `TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten` now has that case too, on real processes.
+
+**Cost.** One more small file for each table and partition, and a field in the manifest. A salvage of an earlier release is read as before, since nothing in it says which files it had.
