@@ -97,6 +97,9 @@ func (d *forgottenDeletes) add(f Forgotten) {
 		return old.Foreign && f.Foreign || old.From.Highest != 0 && old.UpTo <= min(f.UpTo, history.LastShared(old.From, f.From)) && (f.Settled || !old.Settled)
 	}), f)
 	if len(kept) > maxForgotten {
+		if i := slices.IndexFunc(kept[:2], func(old Forgotten) bool { return old.Foreign }); i >= 0 {
+			kept[i], kept[2] = kept[2], kept[i] // its versions are of another cluster, and cannot be joined with this one's
+		}
 		kept[1] = Forgotten{Table: f.Table, Partition: f.Partition, UpTo: max(kept[0].UpTo, kept[1].UpTo)}
 		kept = kept[1:]
 	}
@@ -129,10 +132,14 @@ func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from histor
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, f := range d.of[tablePartition{table, p}] {
-		if f.Foreign {
-			if from.Highest == 0 {
-				o.foreign = f.UpTo
+		// An earlier release saves a foreign record as if it were a joined one, so each of those counts as both.
+		if f.From.Highest == 0 && from.Highest == 0 {
+			if o.foreign != 0 && o.foreign.Era() != f.UpTo.Era() {
+				o.perhaps = math.MaxUint64 // every row is of another era than one of the two
 			}
+			o.foreign = max(o.foreign, f.UpTo)
+		}
+		if f.Foreign {
 			continue
 		}
 		upTo := f.UpTo

@@ -112,3 +112,26 @@ func TestARowOfOneLostHistoryStaysDeletedByAnother(t *testing.T) {
 		t.Error("the deleted row comes back, and is not in doubt")
 	}
 }
+
+// The second salvage's row was raised by an override, so its version is above the first one's last delete.
+func TestTheLastDeleteOfAnotherClusterOutlastsJoinsAndEarlierReleases(t *testing.T) {
+	deleted := row.Version(0).Next(noon)
+	own := history.History{}.Begin(history.Term{ID: 1})
+	for name, records := range map[string]func(*forgottenDeletes){
+		"a checkpoint of an earlier release": func(d *forgottenDeletes) { d.load([]Forgotten{{Table: table, UpTo: deleted}}) },
+		"many salvages of the cluster's own": func(d *forgottenDeletes) {
+			d.add(Forgotten{Table: table, UpTo: deleted, Foreign: true})
+			for id := range uint64(2 * maxForgotten) {
+				upTo := deleted.NextEra(noon)
+				d.add(Forgotten{Table: table, UpTo: upTo, From: own.Begin(history.Term{ID: 2 + id, After: 5}).At(upTo)})
+			}
+		},
+	} {
+		var d forgottenDeletes
+		records(&d)
+		raised := row.Row{Version: deleted.NextEra(noon.Add(time.Hour))}
+		if got := d.outlived(table, 0, history.Position{}).weigh(raised, Judgement{Verdict: Lost}); got != Doubtful {
+			t.Errorf("after %s, a row that may have been deleted is not in doubt: %v", name, got)
+		}
+	}
+}
