@@ -87,9 +87,10 @@ type Conn struct {
 	streams          []*Stream
 	// uncut is what is left to send of the message that is going in parts, and goes ahead of the outbox.
 	// Until cutsUntil, messages count as taking several frames each. See parts.go.
-	uncut        []byte
-	uncutSession uint64
-	cutsUntil    time.Duration
+	uncut           []byte
+	uncutSession    uint64
+	uncutOfReceiver bool
+	cutsUntil       time.Duration
 	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
 	favoured *Stream
 	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.

@@ -143,3 +143,23 @@ func TestAReportOfTooManyReadsEndsTheConnection(t *testing.T) {
 		}
 	}
 }
+
+// Each end numbers the sessions in which it receives, so a sender's message may have the number of one of ours.
+func TestAMessageOfTheRemotesSessionIsNotHeldForOursOfTheSameNumber(t *testing.T) {
+	for name, c := range map[string]struct {
+		message *wire.Message
+		held    bool
+	}{
+		"a receiver's": {&wire.Message{Body: &wire.Message_Subscribe{Subscribe: &wire.Subscribe{CheckSecret: make([]byte, 5000)}}}, true},
+		"a sender's":   {&wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Block: make([]byte, 5000)}}}, false},
+	} {
+		conn, _ := open(0)
+		c.message.Session = 7
+		conn.Post(c.message)
+		waiting := conn.HoldsPosted(7)
+		conn.Next(time.Second, nil, 1000)
+		if inParts := conn.HoldsPosted(7); waiting != c.held || inParts != c.held {
+			t.Errorf("%s message counts as held: %v while it waits, and %v while it leaves in parts", name, waiting, inParts)
+		}
+	}
+}

@@ -36,7 +36,7 @@ func (c *Conn) takeOutbox(turn Turn, frame *wire.Frame) (size int) {
 	part := int(min(max(turn.BytesPerSecond*partTime.Seconds(), leastPart), MaxFrame/2))
 	if len(c.uncut) == 0 && len(c.outbox) > 0 && proto.Size(c.outbox[0]) > part {
 		c.uncut, _ = proto.Marshal(&wire.Frame{Messages: c.outbox[:1]}) // as in Next
-		c.uncutSession = c.outbox[0].Session
+		c.uncutSession, c.uncutOfReceiver = c.outbox[0].Session, isReceivers(c.outbox[0])
 		c.outbox[0], c.outbox = nil, c.outbox[1:]
 	}
 	if len(c.uncut) > 0 {
@@ -83,12 +83,23 @@ func (c *Conn) joinPart(frame *wire.Frame) error {
 	return nil
 }
 
-// HoldsPosted reports whether a message of some session, for which its other end may be waiting, has yet to leave in full.
+// isReceivers reports whether a posted message is of a session in which this end receives. Any other has a number that the remote chose.
+func isReceivers(message *wire.Message) bool {
+	switch message.Body.(type) {
+	case *wire.Message_Subscribe, *wire.Message_Differences, *wire.Message_Check, *wire.Message_Hurry, *wire.Message_Verify, *wire.Message_Receipt, *wire.Message_Unsubscribe:
+		return true
+	}
+	return false
+}
+
+// HoldsPosted reports whether a receiver's message, for which its sender may be waiting, has yet to leave in full.
 func (c *Conn) HoldsPosted(session uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	awaited := func(message *wire.Message) bool { return message.Session == session && message.GetHurry() == nil }
-	return len(c.uncut) > 0 && c.uncutSession == session || slices.ContainsFunc(c.outbox, awaited)
+	awaited := func(message *wire.Message) bool {
+		return isReceivers(message) && message.Session == session && message.GetHurry() == nil
+	}
+	return len(c.uncut) > 0 && c.uncutOfReceiver && c.uncutSession == session || slices.ContainsFunc(c.outbox, awaited)
 }
 
 // Withdraw takes back what a receiver has posted in a session that it is ending, as far as that has not begun to leave.
