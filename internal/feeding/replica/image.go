@@ -17,7 +17,7 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	c.Lock()
 	rows := c.BeginSave()
 	c.Unlock()
-	return rows.Save(w, c.RLocker())
+	return rows.SaveWith(w, c.RLocker(), c.soundHistory)
 }
 
 // BeginSave notes that an image is about to be written, and returns the rows to write.
@@ -47,6 +47,7 @@ func (c *Copy) Load(_ time.Duration, from io.Reader) error {
 	if err := c.Replace(loaded); err != nil {
 		return err
 	}
+	c.mendTerms() // makes the spares
 	// Otherwise a tombstone would have the image written again, even on a node that nobody feeds, such as another cluster's.
 	c.upkeep.durable = rows.Frontier
 	return nil
