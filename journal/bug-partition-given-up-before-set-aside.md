@@ -12,4 +12,4 @@ A relay loads every partition of which it has a file, and judges those that are 
 
 **Tests.** `TestARelayGivesUpNoPartitionBeforeItHasSetItAside` and `TestACopyIsLetGoOnlyOnceItsRowsAreSafe`.
 
-**Cost.** A returning relay keeps such partitions in memory, and may not be ready, until it has a mark of their group. If it keeps no partition of that group, it sets them aside after 5 s though nothing may be lost, and status names the folder.
+**Cost.** A returning relay keeps such partitions in memory, and may not be ready, until it has a mark of their group. If it keeps no partition of that group, and [no seal speaks for them](bug-needless-set-aside.md), it sets them aside after 5 s though nothing may be lost, and status names the folder.

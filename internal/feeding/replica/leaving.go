@@ -11,6 +11,7 @@ import (
 // A relay that was away may come back to find that some of its partitions are now others', and be the last to hold
 // some of their publishes. Nobody need feed it those partitions again, so their copies may never hear of a loss.
 // But the partitions of a group share one log, so the marks of any of them show whether that log has a copy's rows.
+// So may the seal that the group's leader sends to every relay.
 //
 // Invariant: a copy is let go only once the origin is known to have its rows, or they have been set aside.
 
@@ -48,6 +49,7 @@ func (c *Copy) mayLeave(now time.Duration, wanted []partition.ID) bool {
 		return !waits
 	}
 
+	safe = c.Node.sealing.reaches(now, c.ID.Group(c.Options.Groups), l.claim)
 	judged, mayBeJudged := false, false
 	for other := range c.Node.Copies {
 		if other.ID.Group(c.Options.Groups) != c.ID.Group(c.Options.Groups) {

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 type restoredOrNot struct {
@@ -63,5 +65,55 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 				t.Errorf("it was %s, and should be %s; that it was written is %v", got, c.want, aside)
 			}
 		})
+	}
+}
+
+// leaveWholeGroup reports whether a relay sets aside rows up to version 150 of term 1, when nothing of their group is to stay.
+// It has a seal of that group on its disk, and hears another.
+func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (aside bool) {
+	options := Options{Self: Identity{Name: "relay", Site: "east", Role: Relay}, Log: slog.New(slog.DiscardHandler)}
+	options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
+	n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{} }})
+	defer n.Close()
+	old := n.Hold(0, 0)
+	old.TakeHistory(history.History{}.Begin(history.Term{ID: 1}))
+	old.Partition.Rows.RaiseCeiling(150)
+	n.RecallSeals(map[int]history.Seals{0: {Direct: history.Seal{Claim: history.Claim{Term: 1, Version: 150}}}})
+	peer := &Peer{node: n, Remote: Identity{Name: "other", Role: from}}
+	for now := time.Second; len(n.Spare(now, nil)) == 0; now += time.Second {
+		if now > time.Minute {
+			t.Fatal("the partition is never given up")
+		}
+		n.KeepSeals(now, peer, &wire.Claims{Seals: []*wire.Claim{EncodeSeal(0, history.Seal{Claim: heard})}})
+		_ = old.SetAsideIfWanted(func(string, string) error { aside = true; return nil })
+	}
+	return aside
+}
+
+func TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		from  Role
+		heard history.Claim
+		aside bool
+	}{
+		"the group has gone on":          {Origin, history.Claim{Term: 1, Version: 200}, false},
+		"the group is idle":              {Origin, history.Claim{Term: 1, Version: 150}, false},
+		"the group is on a backup":       {Origin, history.Claim{Term: 1, Version: 100}, true},
+		"the backup has taken publishes": {Origin, history.Claim{Term: 3, Version: 200}, true},
+		"only a relay says so":           {Relay, history.Claim{Term: 1, Version: 200}, true},
+	} {
+		if got := leaveWholeGroup(t, c.from, c.heard); got != c.aside {
+			t.Errorf("%s: that the rows were set aside is %v", name, got)
+		}
+	}
+}
+
+// Term 2 began after version 150, but a seal does not tell that.
+func TestARelayThatLeavesAWholeGroupAfterAnElectionSetsNothingAside(t *testing.T) {
+	if knownbug.StillFails(t, "rows that the origin has were set aside") {
+		return
+	}
+	if leaveWholeGroup(t, Origin, history.Claim{Term: 2, Version: 200}) {
+		t.Error("rows that the origin has were set aside")
 	}
 }

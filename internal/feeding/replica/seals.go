@@ -35,8 +35,24 @@ type sealing struct {
 	// kept is no map, whose keys could flip too.
 	kept       []history.Thrice[history.Seals]
 	passedOnAt map[int]time.Duration
+	// heard has what the last seal from an origin node said, even if a higher one is kept.
+	heard map[int]heardSeal
 	// incomplete says that the folder had versions and no seals, and that no origin node has sent one since.
 	incomplete bool
+}
+
+type heardSeal struct {
+	claim history.Thrice[history.Claim]
+	at    time.Duration
+}
+
+// reaches reports whether a group's leader has lately shown that its log has a claim's version. Only a seal of the same term can.
+func (s *sealing) reaches(now time.Duration, group int, claim history.Claim) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	heard := s.heard[group]
+	sealed := heard.claim.Get()
+	return claim.Term != 0 && sealed.Term == claim.Term && sealed.Version >= claim.Version && now-heard.at <= currentFor
 }
 
 func (s *sealing) of(group int) history.Seals {
@@ -91,7 +107,7 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.passedOnAt == nil {
-		s.passedOnAt = map[int]time.Duration{}
+		s.passedOnAt, s.heard = map[int]time.Duration{}, map[int]heardSeal{}
 	}
 	for group := 0; unsealed && group < n.options.Shape().Groups; group++ {
 		kept := s.of(group)
@@ -107,6 +123,7 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 		at, dated := s.passedOnAt[group]
 		switch {
 		case from.Remote.Role == Origin:
+			s.heard[group] = heardSeal{history.Keep(seal.Claim), now}
 			if seal.Version >= kept.Direct.Version {
 				kept.Direct, kept.Unsealed, s.incomplete = seal, false, false
 			}
