@@ -17,4 +17,4 @@ Relays of a173961 must be upgraded before they can speak. Before, one region was
 The same wait falls on a rolling upgrade if the running members have no word to give: those of 294155b have none if they all restarted and have heard no whole region since.
 
 **Left.** A node that still runs an earlier release judges its own folder as that release does, and is believed.
-A backup without the file that is written over a folder in use leaves that folder's valid mark, among its other newer files. So restore into an empty folder.
+A backup without the file that is written over a folder in use [shows in other ways](bug-backup-over-a-live-folder.md).

@@ -36,6 +36,7 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -129,9 +130,15 @@ func Run(ctx context.Context, options Options) (err error) {
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	o.enrol(folder, id)
+	copied := id == clusterid.None || disk.IsCopy(folder, wal.SegmentPrefix)
 	if id == clusterid.None {
 		if err := disk.MarkCopy(folder); err != nil {
 			return fmt.Errorf("data folder %s: %w", folder, err)
+		}
+	} else if copied {
+		// The node's own writes will hide a backup that was written over its log. If the disk is full, no mark will do as well.
+		if disk.MarkCopy(folder) != nil {
+			_ = folder.Remove(disk.OriginalFile) // a disk that cannot do that takes no write either
 		}
 	}
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
@@ -148,7 +155,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	o.setCopied(disk.IsCopy(folder))
+	o.setCopied(copied)
 	if id != clusterid.None {
 		o.hearingUntil.Store(int64(clock.Now() + hearRelaysWithin))
 	}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +16,11 @@ func birthOf(path string) (string, error) {
 	var plain unix.Stat_t
 	err := unix.Stat(path, &plain)
 	return fmt.Sprintf("inode %d", plain.Ino), err
+}
+
+// datesOf returns the date that a file is given, which a tool can set, and that of its last change of any kind, which none can.
+func datesOf(path string) (dated, changed time.Duration, _ error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return time.Duration(stat.Mtim.Nano()), time.Duration(stat.Ctim.Nano()), err
 }

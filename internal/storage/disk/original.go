@@ -1,10 +1,12 @@
 package disk
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 )
 
 // OriginalFile tells a folder from a copy of it. It holds its own inode number and time of birth,
@@ -23,19 +25,37 @@ func MarkOriginal(folder FS) error {
 	})
 }
 
-// MarkCopy makes a folder count as a copy until MarkOriginal. It is for an empty one, which is about to be filled from others.
+// MarkCopy makes a folder count as a copy until MarkOriginal. It is for one that is found to be a copy, or is about to be filled from others.
 func MarkCopy(folder FS) error { return WriteNote(folder, OriginalFile, "not yet") }
 
 // IsCopy reports whether a folder's files may be copies. It cannot see a disk that was copied or rolled back beneath its file system.
 // Only the mark speaks for them: a folder of a release that made none looks just like a backup of it, or like one that left the mark out.
-func IsCopy(folder FS) bool {
+// logs begin the names of files that the node changes only by writing to them. Call it before those are opened.
+func IsCopy(folder FS, logs ...string) bool {
+	names, err := folder.List()
+	if err != nil {
+		return true
+	}
 	file, err := folder.Open(OriginalFile)
 	if err != nil {
-		names, err := folder.List()
-		return err != nil || len(names) > 0
+		return len(names) > 0
 	}
 	defer file.Close()
 	text, _ := io.ReadAll(io.LimitReader(file, maxIdentityBytes))
 	birth, err := birthOf(filepath.Join(folder.String(), OriginalFile))
-	return err != nil || string(bytes.TrimSpace(text)) != birth
+	return err != nil || strings.TrimSpace(string(text)) != birth || isWrittenOver(folder, names, logs)
+}
+
+// isWrittenOver looks for a backup that has left the mark alone. It goes by the time of each file's last change, which no tool can set.
+// One that writes every file changes IdentityFile. One that skips equal files keeps their dates, and so dates a log before its last change.
+func isWrittenOver(folder FS, names, logs []string) bool {
+	marked, _, err := datesOf(filepath.Join(folder.String(), OriginalFile))
+	return err != nil || slices.ContainsFunc(names, func(name string) bool {
+		isLog := slices.ContainsFunc(logs, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		if !isLog && name != IdentityFile {
+			return false
+		}
+		dated, changed, err := datesOf(filepath.Join(folder.String(), name))
+		return err != nil || changed > marked && (!isLog || changed-dated > time.Second)
+	})
 }

@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestACopyOfAFolderIsToldFromTheOriginal(t *testing.T) {
@@ -52,5 +54,38 @@ func TestFilesWithoutAMarkCountAsCopiesUntilTheyAreMarked(t *testing.T) {
 	}
 	if err := MarkOriginal(folder); err != nil || IsCopy(folder) {
 		t.Errorf("the folder is still a copy after it was marked, with error %v", err)
+	}
+}
+
+// The backup has no mark, or the very one that the folder has, so that stays valid.
+func TestABackupThatIsWrittenOverAMarkedFolderShows(t *testing.T) {
+	longAgo := time.Now().Add(-time.Hour)
+	for name, c := range map[string]struct {
+		files      []string
+		keepsTimes bool
+		isCopy     bool
+	}{
+		"every file, as by cp -r":           {[]string{IdentityFile, "log-1"}, false, true},
+		"those that differ, as by rsync -a": {[]string{"log-1"}, true, true},
+		"the node's own writes":             {[]string{"log-1", "log-2", "group-0"}, false, false},
+	} {
+		folder, err := OS(t.TempDir())
+		write := func(keepsTimes bool, files ...string) {
+			for _, file := range files {
+				path := filepath.Join(folder.String(), file)
+				if err = errors.Join(err, os.WriteFile(path, []byte(file), 0o600)); keepsTimes {
+					err = errors.Join(err, os.Chtimes(path, longAgo, longAgo))
+				}
+			}
+		}
+		write(true, IdentityFile, "log-0", "log-1") // an earlier restore, which has been checked
+		err = errors.Join(err, MarkOriginal(folder))
+		time.Sleep(30 * time.Millisecond) // files are dated by a coarse clock
+		if write(c.keepsTimes, c.files...); err != nil {
+			t.Fatal(err)
+		}
+		if got := IsCopy(folder, "log-"); got != c.isCopy {
+			t.Errorf("%s: IsCopy is %v", name, got)
+		}
 	}
 }
