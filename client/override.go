@@ -105,9 +105,8 @@ func (o *overrider) round(ctx context.Context) (waits []string, err error) {
 	}
 
 	acting, accepting := make([][]uint32, len(answers)), make([][]uint32, len(answers))
-	for _, group := range o.groups {
-		d := decide(o.cluster.Origins, answers, group, mute)
-		switch {
+	for i, d := range decideTogether(o.cluster.Origins, answers, o.groups, mute) {
+		switch group := o.groups[i]; {
 		case d.waiting != "":
 			waits = append(waits, fmt.Sprintf("group %d: %s", group, d.waiting))
 		case d.actor >= 0:
@@ -156,6 +155,33 @@ func (o *overrider) ask(ctx context.Context, node *grpc.ClientConn) (*reply, err
 type decision struct {
 	waiting       string
 	leader, actor int
+	// These are from the plans that count.
+	goneOn, givesUp bool
+}
+
+// decideTogether keeps the groups on one history. One that took no publish after a return to other folders looks,
+// by itself, as if those were still given up.
+func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, groups []uint32, mute []string) (decisions []decision) {
+	var goneOn, givenUp []uint32
+	for _, group := range groups {
+		d := decide(nodes, answers, group, mute)
+		if decisions = append(decisions, d); d.goneOn {
+			goneOn = append(goneOn, group)
+		} else if d.givesUp {
+			givenUp = append(givenUp, group)
+		}
+	}
+	for i, d := range decisions {
+		if goneOn != nil && givenUp != nil && (d.goneOn || d.givesUp) {
+			decisions[i].waiting = fmt.Sprintf("some node has followed an override that the others lack. Those have taken publishes since in groups %v, though not in %v, so you must choose. "+
+				"To go on from theirs, restart that node on an empty folder, and keep its own for `freshet salvage`. "+
+				"To go on from its logs, stop the other origin nodes, override these groups with `--group`, and start them again", goneOn, givenUp)
+			if d.waiting != "" {
+				decisions[i].waiting += "; " + d.waiting
+			}
+		}
+	}
+	return decisions
 }
 
 // decide lets a node act only if no other would. If the group has a leader, only that node's word counts.
@@ -164,8 +190,12 @@ func decide(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, 
 	d.leader = slices.IndexFunc(answers, func(a *freshetv1.PlanOverrideResponse) bool { return a.GetPlans()[group].GetLeading() })
 	var actors, waits []string
 	for i, answer := range answers {
-		switch plan := answer.GetPlans()[group]; {
-		case d.leader >= 0 && !plan.GetLeading():
+		plan := answer.GetPlans()[group]
+		if d.leader >= 0 && !plan.GetLeading() {
+			continue
+		}
+		d.goneOn, d.givesUp = d.goneOn || plan.GetGoneOn(), d.givesUp || plan.GetGivesUp()
+		switch {
 		case plan.GetAction() != "":
 			d.actor, actors = i, append(actors, nodes[i].Name)
 		case plan.GetWaiting() != "":

@@ -37,3 +37,25 @@ func TestAnOverrideHasAtMostOneNodeAct(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverrideDoesNotTakeOneGroupBackToAHistoryThatAnotherHasLeft(t *testing.T) {
+	type plans = map[uint32]*freshetv1.OverridePlan
+	stands := &freshetv1.OverridePlan{Action: "goes on", Leading: true, GoneOn: true}
+	givesWay := &freshetv1.OverridePlan{Action: "stops leading", Leading: true, GivesUp: true}
+	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}}
+	for name, c := range map[string]struct {
+		a, b plans
+		asks bool
+	}{
+		"only one has taken publishes": {plans{0: stands}, plans{1: givesWay}, true},
+		"and neither has a leader":     {plans{0: {Waiting: "choose", GoneOn: true}}, plans{1: {Action: "goes on", GivesUp: true}}, true},
+		"both have":                    {plans{0: stands, 1: stands}, plans{1: {Action: "goes on", GivesUp: true}}, false},
+		"neither has":                  {plans{0: givesWay}, plans{1: givesWay}, false},
+	} {
+		for group, d := range decideTogether(nodes, []*freshetv1.PlanOverrideResponse{{Plans: c.a}, {Plans: c.b}}, []uint32{0, 1}, nil) {
+			if strings.Contains(d.waiting, "you must choose") != c.asks {
+				t.Errorf("%s: group %d: %+v", name, group, d)
+			}
+		}
+	}
+}

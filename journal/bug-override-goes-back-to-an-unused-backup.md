@@ -22,7 +22,7 @@ For a choice the command changes nothing in that group, and fails with the steps
 
 **Cost.** Some overrides now take the operator's steps, and say so only once their timeout has run out. An answer between members has one more field. A member of an earlier release gives none, and counts as having written nothing.
 
-**Left.** The comparison is of wall clocks. One that is wrong by more than the time from the override to the last publish can have the other history stand. The one that loses is set aside and merged, as ever.
+**Left.** The comparison is [in part](bug-override-by-a-wrong-clock.md) of wall clocks. One that is wrong by more than the time from the override to the last publish can have the other history stand. The one that loses is set aside and merged, as ever.
 Members that restart, and then hear of an era that has left their ids out, set their rows aside with no further override, as before.
 
 **What went wrong at first.** A tester of the fix showed that a history with two overrides, and no write after the second, passed for an unused backup. The other's leader stood unasked, and 100 deleted rows came back.

@@ -392,7 +392,12 @@ type OverridePlan struct {
 	Action  string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	Waiting string `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The node leads the group, so no other may be told to act.
-	Leading       bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	Leading bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	// The group's members are of two histories, and only one has followed the last override. gone_on says that
+	// the other has taken publishes since. gives_up says that it has not, so that it would be given up.
+	// If one group has gone on, leave those that would be given up to the operator too.
+	GoneOn        bool `protobuf:"varint,4,opt,name=gone_on,json=goneOn,proto3" json:"gone_on,omitempty"`
+	GivesUp       bool `protobuf:"varint,5,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +449,20 @@ func (x *OverridePlan) GetWaiting() string {
 func (x *OverridePlan) GetLeading() bool {
 	if x != nil {
 		return x.Leading
+	}
+	return false
+}
+
+func (x *OverridePlan) GetGoneOn() bool {
+	if x != nil {
+		return x.GoneOn
+	}
+	return false
+}
+
+func (x *OverridePlan) GetGivesUp() bool {
+	if x != nil {
+		return x.GivesUp
 	}
 	return false
 }
@@ -685,11 +704,13 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"PlansEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.freshet.v1.OverridePlanR\x05value:\x028\x01\"Z\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.freshet.v1.OverridePlanR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\fOverridePlan\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"m\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\x12\x17\n" +
+	"\agone_on\x18\x04 \x01(\bR\x06goneOn\x12\x19\n" +
+	"\bgives_up\x18\x05 \x01(\bR\agivesUp\"m\n" +
 	"\x0fOverrideRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +

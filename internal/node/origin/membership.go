@@ -56,7 +56,7 @@ func (o *origin) PlanOverride(ctx context.Context, request *freshetv1.PlanOverri
 		for number := range uint32(o.shape.Groups) {
 			if len(request.Groups) == 0 || slices.Contains(request.Groups, number) {
 				plan := node.PlanOverride(now, int(number), request.Reached...)
-				response.Plans[number] = &freshetv1.OverridePlan{Action: plan.Action, Waiting: plan.Waiting, Leading: plan.Leading}
+				response.Plans[number] = &freshetv1.OverridePlan{Action: plan.Action, Waiting: plan.Waiting, Leading: plan.Leading, GoneOn: plan.GoneOn, GivesUp: plan.GivesUp}
 			}
 		}
 	})

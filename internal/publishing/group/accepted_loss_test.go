@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The origin is restored, has a leader, and is told to go on though regions are ahead. Then a newer disk turns up.
@@ -192,6 +193,53 @@ func TestAHistoryThatWasOverriddenTwiceDoesNotPassForAnUnusedBackup(t *testing.T
 	}
 }
 
+// By the clocks, all that the newer folders have taken since came before the override.
+func TestALeaderThatHasTakenPublishesDoesNotGiveWayToAnOverrideByAFastClock(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		late := w.machines[0]
+		r.overrideByAFastClock()
+		r.mountGivenUpHistory(late)
+		r.publishAWhile()
+		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
+		r.run(10 * time.Second)
+		if outcomes := r.overrideRepeatedly(); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
+			r.violate("%s has the unused backup, and the override did %q", late.name, outcomes)
+		}
+	})
+}
+
+// By the clocks, the later history took its publishes before its own override, and the other took some after.
+func TestAHistoryWhoseClockWasPutBackDoesNotPassForAnUnusedBackup(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		survivor := w.machines[0]
+		r.overrideByAFastClock()
+		r.publishAWhile()
+		r.mountGivenUpHistory(survivor)
+		r.publishAWhile()
+		r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
+		r.expectToBeAsked(survivor)
+	})
+}
+
+// All have restarted since the last publish, so only the clocks can say that it came after the override.
+func TestAnOverrideWithoutALeaderAsksThoughTheLastOneWasByAFastClock(t *testing.T) {
+	if knownbug.StillFails(t, "the choice is the operator's") {
+		return
+	}
+	playChecked(t, func(w *world, r *rescues) {
+		late := w.machines[0]
+		r.overrideByAFastClock()
+		r.publishAWhile()
+		r.mountGivenUpHistory(late)
+		r.publishAWhile()
+		for _, m := range w.machines {
+			m.stop(0)
+		}
+		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
+		r.expectToBeAsked(late)
+	})
+}
+
 func (r *rescues) goOnAfterUnusedBackup(emptied *machine) {
 	r.restoreAndAccept()
 	r.run(3 * time.Second)
@@ -264,6 +312,21 @@ func (r *rescues) returnAndOverride(survivor *machine) {
 
 // restoreAndAccept loses two seconds of publishes to a restore, and accepts that.
 func (r *rescues) restoreAndAccept() {
+	r.restore()
+	r.leader(0).process.node.RecordOverride(0)
+}
+
+// overrideByAFastClock is restoreAndAccept on a leader whose clock is an hour ahead, and is put right afterwards.
+func (r *rescues) overrideByAFastClock() {
+	r.restore()
+	leader := r.leader(0)
+	leader.wallSkew = time.Hour
+	leader.process.node.RecordOverride(0)
+	r.run(3 * time.Second)
+	leader.wallSkew = 0
+}
+
+func (r *rescues) restore() {
 	backups := map[*machine]*disk.Memory{}
 	for _, m := range r.machines {
 		backups[m] = m.folder.Clone()
@@ -273,7 +336,6 @@ func (r *rescues) restoreAndAccept() {
 	r.calm = true
 	r.changeDisks(backups)
 	r.awaitWhole()
-	r.leader(0).process.node.RecordOverride(0)
 }
 
 func (r *rescues) publishAWhile() {

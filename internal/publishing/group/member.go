@@ -70,6 +70,8 @@ type member struct {
 	confirmations
 	leadership *leadership // nil unless it leads
 	fetchAt    time.Duration
+
+	seen seenWrites
 }
 
 type pendingRoster struct {
@@ -224,6 +226,7 @@ func (m *member) poll(now time.Duration) {
 	leadership := m.leadership
 	hurry := leadership != nil && m.condition.Digesting && m.roundAwaited(now)
 	replayed := m.handed.Index >= m.hard.Commit
+	caughtUp := replayed && m.leader != 0 && m.last.Term == m.hard.Term && m.hasCommittedInTerm()
 	var condition Condition
 	m.onMachine(func(now time.Duration) {
 		if hurry {
@@ -240,6 +243,9 @@ func (m *member) poll(now time.Duration) {
 			return
 		}
 		m.condition, m.replayed = condition, m.replayed || replayed
+		if caughtUp {
+			m.seen.note(condition.WrittenAt)
+		}
 		for _, note := range condition.Notes {
 			if leadership != nil && m.leadership == leadership {
 				_ = m.propose(now, note, nil) // notes may be lost

@@ -69,6 +69,8 @@ type answer struct {
 	Differing                  int  `json:",omitempty"`
 	// Written is the member's lastWritten. An earlier release gives none.
 	Written int64 `json:",omitempty"`
+	// WrittenSinceOverride is from the member's Condition.
+	WrittenSinceOverride bool `json:",omitempty"`
 	// Pending are the rosters in the log that have not been applied.
 	Pending []roster
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.

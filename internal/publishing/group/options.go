@@ -169,6 +169,8 @@ type Condition struct {
 	Reach int
 	// WrittenAt is when a row was last written or deleted, by the wall clock of the leader of that time.
 	WrittenAt time.Time
+	// WrittenSinceOverride says that that came after the last override, if there was one.
+	WrittenSinceOverride bool
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
 }

@@ -29,10 +29,27 @@ type Plan struct {
 	Action, Waiting string
 	// Leading says that the node leads the group, so that its log stands.
 	Leading bool
+	// GoneOn says that a history which lacks the last override has taken writes since, and GivesUp that it has not.
+	// A node's folder holds all its groups, so they bear on the other groups too.
+	GoneOn, GivesUp bool
 }
 
 // PlanOverride changes nothing. reached names the nodes that have answered the operator: this node must have heard them too.
 func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Plan {
+	plan := n.planOverride(now, group, reached)
+	if m := n.groups[group].member; m != nil && plan != (Plan{}) && m.replayed {
+		if plan.Leading {
+			plan.GivesUp = m.givesWayTo(now) != ""
+			plan.GoneOn = !plan.GivesUp && m.laterOverridden(now) != ""
+		} else {
+			plan.GoneOn = m.rivalWithoutLeader(now) != ""
+			plan.GivesUp = !plan.GoneOn && len(m.outranked(now)) > 0
+		}
+	}
+	return plan
+}
+
+func (n *Node) planOverride(now time.Duration, group int, reached []string) Plan {
 	g := n.groups[group]
 	m := g.member
 	switch {
@@ -187,11 +204,30 @@ func writtenIn(r roster, written int64) bool { return written > int64(r.Era>>era
 // mayHaveGoneOn reports whether a later era's history may have taken writes since the first override that this member lacks.
 // A roster tells only of the last two eras, so if the member lacks both, the first may have begun at any time.
 func (m *member) mayHaveGoneOn(later heard) bool {
-	return later.Roster.Parent > m.roster.Era || writtenIn(later.Roster, later.Written)
+	return later.Roster.Parent > m.roster.Era || later.WrittenSinceOverride || writtenIn(later.Roster, later.Written)
+}
+
+// seenWrites tells whether a member has seen its history take a write, as against finding one in its log.
+type seenWrites struct {
+	inherited *time.Time
+	any       bool
+}
+
+// note is given the time of the last write, whenever the member has a leader, and has applied all of earlier terms.
+func (s *seenWrites) note(at time.Time) {
+	if s.inherited == nil {
+		s.inherited = &at
+	}
+	s.any = s.any || !at.Equal(*s.inherited)
 }
 
 // givesWayTo is laterOverridden, if this member's history has taken no write since. An override gives up only what was written before it.
+// A write that a leader has seen needs no clock. The other history had two of the three seats, so it came after the override,
+// unless this member ran through that behind a cut. Even then the leader stands only against a history that has written nothing.
 func (m *member) givesWayTo(now time.Duration) string {
+	if m.leadership != nil && m.seen.any {
+		return ""
+	}
 	if later := m.laterOverridden(now); later != "" && !writtenIn(m.answers[later].Roster, m.lastWritten()) {
 		return later
 	}
@@ -204,13 +240,20 @@ func (m *member) rivalWithoutLeader(now time.Duration) string {
 	if later := m.laterOverridden(now); later != "" && m.latestRoster().Era < m.answers[later].Roster.Era && m.givesWayTo(now) == "" {
 		return later
 	}
-	nodes := len(m.node.options.Nodes)
-	for _, node := range m.differing(now) {
-		if a := m.answers[node]; a.Eligible && a.Differing >= nodes && m.handicap(now) < nodes && writtenIn(m.latestRoster(), a.Written) {
+	for _, node := range m.outranked(now) {
+		if writtenIn(m.latestRoster(), m.answers[node].Written) {
 			return m.name()
 		}
 	}
 	return ""
+}
+
+// outranked names the members of a history that this member's has gone on without, by an override.
+func (m *member) outranked(now time.Duration) []string {
+	nodes := len(m.node.options.Nodes)
+	return slices.DeleteFunc(m.differing(now), func(node string) bool {
+		return !m.answers[node].Eligible || m.answers[node].Differing < nodes || m.handicap(now) >= nodes
+	})
 }
 
 func (m *member) operatorMustChoose(later string) string {

@@ -115,6 +115,7 @@ func (g *group) standing(now time.Duration) *answer {
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
 		a.Eligible, a.Differing, a.Written = m.eligible(), m.handicap(now), m.lastWritten()
+		a.WrittenSinceOverride = g.condition.WrittenSinceOverride
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)

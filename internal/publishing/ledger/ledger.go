@@ -362,7 +362,8 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 	l.pollDigest()
 	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
 	l.reviewClaims(now)
-	condition.WrittenAt = l.currentChanges().Written.Time()
+	changed := l.currentChanges()
+	condition.WrittenAt, condition.WrittenSinceOverride = changed.Written.Time(), changed.Written > changed.WrittenBeforeOverride
 	condition.Damaged = l.versionDamaged()
 	for _, held := range l.copies {
 		unsaved, bytes := held.Unsaved()
