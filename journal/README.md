@@ -213,6 +213,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A parametrized embedding was published with autocast's rounding](bug-autocast-rounds-a-weight.md)
 - [A backup from before the upgrade was not seen to be a copy](bug-backup-from-before-the-mark.md)
+- [A backup that was written over the origin's folders passed for the originals](bug-backup-over-a-live-folder.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
@@ -253,9 +254,11 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
 - [One flipped bit in a leader's terms stopped a region for good](bug-flipped-term-in-a-leader.md)
+- [A relay saved a term that had flipped since its last tick](bug-flipped-term-saved.md)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
+- [A new cluster forgot that a salvage's last delete was another cluster's](bug-foreign-delete-forgotten.md)
 - [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
 - [A new cluster kept rows that a newer region had deleted and forgotten](bug-forgotten-delete-in-a-new-cluster.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
@@ -265,6 +268,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
+- [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
@@ -292,6 +296,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](bug-marks-without-seals.md)
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
+- [A salvage that had lost a file left deleted rows in a new cluster](bug-missing-list-of-outlived-rows.md)
+- [A relay that was down through a change says that it keeps lost rows, though none is lost](bug-needless-set-aside.md) (open)
 - [A new host answered callers of any site until a relay had spoken](bug-new-host-places-no-caller.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
 - [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
@@ -307,8 +313,10 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two optimizers that train copies of the weights let half an update out](bug-optimizers-that-train-copies.md)
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
+- [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md) (open)
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
+- [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)
 - [A relay gave up a partition of which it had the last copy](bug-partition-given-up-before-set-aside.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
@@ -338,6 +346,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
+- [Status waited for good for a node that had no seat](bug-seatless-node-waited-for.md)
 - [A second override went back to the history that the first had given up](bug-second-override-reverses-the-first.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
 - [In a new cluster, a second salvage brought back rows that the first knew to be deleted](bug-second-salvage-into-a-new-cluster.md)
