@@ -16,7 +16,10 @@ It now expects doubt, and two new cases expect them to be taken where the other 
 
 **Cost.** Such an import fails until the operator chooses, though its rows are nearly always right. `--doubtful take` adds the deleted row with them.
 A history that took publishes before an override counts as having forgotten deletes, since the override raises its copies' horizon.
-A tester saw all 100 rows of a second import in doubt after two restores with no delete at all, probably for that reason.
+A tester saw all 100 rows of a second import in doubt after two restores with no delete at all, probably for that reason. So it is after an import before the override, too.
+Where each override comes straight after its restore, no row is in doubt: `TestRestoresWithNoForgottenDeletePutNoRowInDoubt`.
+They were all the same if the two histories had parted in an earlier term than the group and the second did, since the record kept no term that they shared. It now has the group's own fork:
+`TestACopyThatPartedBeforeTheForkIsNotInDoubtForAnOverrideAlone`.
 
 **Run again.** Of 150,000 random orders, four had shown this, and none does now. In one, with or without the fix, a row stayed that a third history had deleted:
-the salvage that was imported had never had the row, and its origin knew of the delete only from an import. What an origin records of forgotten deletes is not salvaged, so keep every salvage, and after a further restore run `import` and `redelete` on each again.
+the salvage that was imported had never had the row, and its origin knew of the delete only from an import. That is [another bug](bug-delete-known-only-from-an-import.md).

@@ -154,7 +154,7 @@ func (o *origin) mergePartition(ctx context.Context, folder disk.FS, from ledger
 	})
 	for _, table := range o.watcher.Current().Tables {
 		upTo := rows.Forgotten(table.ID())
-		if err != nil || upTo <= fork || table.Retired || from.Guessed() {
+		if err != nil || upTo <= fork && !ledger.InheritsDeletesAfter(position, fork) || table.Retired || from.Guessed() {
 			continue
 		}
 		request := &freshetv1.RescueRequest{Table: table.Name, Group: uint32(number), Terms: terms, Highest: uint64(position.Highest)}

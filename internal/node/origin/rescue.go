@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -106,9 +107,11 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 // recordForgotten keeps older copies from bringing back the rows whose tombstones the salvaged ones had dropped.
 func (o *origin) recordForgotten(ctx context.Context, request *freshetv1.RescueRequest, table row.Table) error {
 	number, f := int(request.Group), request.Forgotten
-	entry, ok := o.ledgers[number].View().ForgottenEntry(ledger.Forgotten{
-		Table: table, Partition: partition.ID(f.Partition), UpTo: row.Version(f.UpTo), From: positionOf(request), Settled: f.Settled,
-	})
+	forgotten := ledger.Forgotten{Table: table, Partition: partition.ID(f.Partition), UpTo: row.Version(f.UpTo), From: positionOf(request), Settled: f.Settled}
+	if err := o.markInheriting(ctx, number, forgotten); err != nil {
+		return err
+	}
+	entry, ok := o.ledgers[number].View().ForgottenEntry(forgotten)
 	switch {
 	case !ok:
 		return group.ErrNotLeader
@@ -119,6 +122,31 @@ func (o *origin) recordForgotten(ctx context.Context, request *freshetv1.RescueR
 	}
 	_, err := o.proposeAndWait(ctx, number, entry)
 	return err
+}
+
+// markInheriting has the group's history show that it knows of another's forgotten deletes, if it is about to. See ledger/inherited.go.
+func (o *origin) markInheriting(ctx context.Context, number int, f ledger.Forgotten) error {
+	o.rescuing[number].Lock()
+	defer o.rescuing[number].Unlock()
+	for { // an election may replace the term before it has issued a version
+		needs, ok := o.ledgers[number].View().NeedsInheritingTerm(f)
+		if !ok {
+			return group.ErrNotLeader
+		}
+		if !needs {
+			return nil
+		}
+		if _, err := o.proposeAndWait(ctx, number, ledger.InheritingTermEntry(rand.Uint64())); err != nil {
+			return err
+		}
+		entry, err := ledger.OpenEntry(time.Now(), ledger.Stamp{})
+		if err == nil {
+			_, err = o.proposeAndWait(ctx, number, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // sourcesEntry returns the entry that records the salvaged version of each lost row.

@@ -30,6 +30,8 @@ type Forgotten struct {
 	UpTo row.Version
 	// From is the copy's position. It is zero in a joined record, which stands for any history.
 	From history.Position
+	// Fork is the last version that the copy shared with the group, which has every delete up to there. An earlier release left it zero.
+	Fork row.Version `json:",omitempty"`
 	// Settled says that none of the rows was left in doubt, and that UpTo is known to have been published.
 	Settled bool
 	// Foreign says that the copy is of another cluster, and From is zero. UpTo is then its last delete, with a tombstone or not:
@@ -47,11 +49,11 @@ func (v View) ForgottenEntry(f Forgotten) (entry []byte, ok bool) {
 		rows := held.Partition.Rows
 		fork = history.LastShared(f.From, rows.History.At(rows.Frontier))
 	})
-	if !ok || f.UpTo <= fork {
+	if !ok || f.UpTo <= fork && !InheritsDeletesAfter(f.From, fork) {
 		return nil, ok
 	}
 	f.Foreign = f.From.Highest == 0
-	f.From = f.From.Since(fork)
+	f.From, f.Fork = f.From.Since(fork), fork
 	text, _ := json.Marshal(f) // it has only numbers
 	return append([]byte{kindForgotten}, text...), true
 }
@@ -94,13 +96,15 @@ func (d *forgottenDeletes) add(f Forgotten) {
 		f.UpTo = max(f.UpTo, d.of[at][i].UpTo)
 	}
 	kept := append(slices.DeleteFunc(slices.Clone(d.of[at]), func(old Forgotten) bool {
-		return old.Foreign && f.Foreign || old.From.Highest != 0 && old.UpTo <= min(f.UpTo, history.LastShared(old.From, f.From)) && (f.Settled || !old.Settled)
+		shared := history.LastShared(old.From, f.From)
+		return old.Foreign && f.Foreign ||
+			old.From.Highest != 0 && old.UpTo <= min(f.UpTo, shared) && (f.Settled || !old.Settled) && !InheritsDeletesAfter(old.From, max(shared, old.Fork))
 	}), f)
 	if len(kept) > maxForgotten {
 		if i := slices.IndexFunc(kept[:2], func(old Forgotten) bool { return old.Foreign }); i >= 0 {
 			kept[i], kept[2] = kept[2], kept[i] // its versions are of another cluster, and cannot be joined with this one's
 		}
-		kept[1] = Forgotten{Table: f.Table, Partition: f.Partition, UpTo: max(kept[0].UpTo, kept[1].UpTo)}
+		kept[1] = Forgotten{Table: f.Table, Partition: f.Partition, UpTo: max(kept[0].lastDelete(), kept[1].lastDelete())}
 		kept = kept[1:]
 	}
 	d.of[at] = kept
@@ -145,7 +149,10 @@ func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from histor
 		upTo := f.UpTo
 		if f.From.Highest != 0 {
 			shared := history.LastShared(from, f.From)
-			if upTo = min(upTo, shared); shared < from.Highest && f.forgetsDeletesAfter(shared) {
+			if from.Highest == 0 && InheritsDeletesAfter(f.From, f.Fork) {
+				o.perhaps = math.MaxUint64 // it may have been given another copy of that cluster
+			}
+			if upTo = min(upTo, shared); shared < from.Highest && f.forgetsDeletesAfter(max(shared, f.Fork)) {
 				o.perhaps = math.MaxUint64 // the two have parted, and that one may have deleted any row that this one added
 			}
 		}
@@ -160,7 +167,15 @@ func (d *forgottenDeletes) outlived(table row.Table, p partition.ID, from histor
 // forgetsDeletesAfter reports whether the copy's history went on from a version, and may have made deletes of which the copy has no tombstone.
 // An override raises every copy's horizon, but one that came straight after that version hides no delete.
 func (f Forgotten) forgetsDeletesAfter(version row.Version) bool {
-	return version < min(f.UpTo, f.From.Highest) && !isOnlyRestamped(row.Row{Version: f.UpTo}, f.From, version)
+	return version < min(f.UpTo, f.From.Highest) && !isOnlyRestamped(row.Row{Version: f.UpTo}, f.From, version) || InheritsDeletesAfter(f.From, version)
+}
+
+// lastDelete returns a version by which the copy's history had made, or learned of, each delete that it has no tombstone of.
+func (f Forgotten) lastDelete() row.Version {
+	if InheritsDeletesAfter(f.From, f.Fork) {
+		return max(f.UpTo, f.From.Highest)
+	}
+	return f.UpTo
 }
 
 // weigh returns the verdict on a salvaged row. Only one that the group lacks, and might add, is judged anew.

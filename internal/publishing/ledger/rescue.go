@@ -52,12 +52,14 @@ type Judgement struct {
 	FencedBeforeOverride bool
 	// ChangedSinceFork says that the group has changed a Lost row after the fork, in what may be a deposed leader's tail.
 	ChangedSinceFork bool
+	// MayBeInherited says that the lost history may have learned of a delete of the row, which the group has from after the fork.
+	MayBeInherited bool
 }
 
 // OfAbsence returns the judgement of a row that the salvaged copies merely lack, and have no tombstone for.
 // That shows a delete only if they once had the row, and they never had what the group wrote after the fork.
 func (j Judgement) OfAbsence() Judgement {
-	if j.Verdict == Lost && j.ChangedSinceFork {
+	if j.Verdict == Lost && j.ChangedSinceFork || j.Verdict == Superseded && j.MayBeInherited {
 		j.Verdict = Doubtful
 	}
 	return j
@@ -291,6 +293,7 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 	case salvaged.Version <= fork, exact && isLater(changed, salvaged.Version):
 		judgement.Verdict = Superseded
 	}
+	judgement.MayBeInherited = salvaged.Deleted() && changed > fork && !(exact && isLater(changed, from.Highest)) && InheritsDeletesAfter(from, fork)
 	if changed <= fork || judgement.Verdict != Doubtful && judgement.Verdict != Same {
 		return judgement
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -247,6 +248,11 @@ func (m *importer) countForeignAbsences(ctx context.Context, salvage *Salvage, s
 	}
 }
 
+// mayLackDeleted reports whether the copies of a slice may know of a delete only by lacking the row.
+func (s *Salvage) mayLackDeleted(of slice, deletes Deletes) bool {
+	return deletes.lastAbsent() != 0 || ledger.InheritsDeletesAfter(s.Partitions[of.partition].Position, 0)
+}
+
 // reportForgotten tells the origin that a slice's rows have all been offered, so that an older salvage adds none that this one lacks.
 func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
 	request := m.newRescue(salvage, s)
@@ -255,7 +261,7 @@ func (m *importer) reportForgotten(ctx context.Context, salvage *Salvage, s slic
 		return nil
 	case m.isForeign(salvage):
 		return m.reportForeignDeletes(ctx, salvage, s, deletes, intact)
-	case request.Guessed || request.Highest == 0 || deletes.lastAbsent() == 0:
+	case request.Guessed || request.Highest == 0 || !salvage.mayLackDeleted(s, deletes):
 		return nil
 	}
 	settled := request.UnsureFrom == 0 || deletes.Forgotten < request.UnsureFrom
@@ -303,7 +309,7 @@ func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
 func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, deletesIntact func() bool) error {
-	if deletes.lastAbsent() == 0 || m.newRescue(salvage, s).Highest == 0 {
+	if !salvage.mayLackDeleted(s, deletes) || m.newRescue(salvage, s).Highest == 0 {
 		return nil // nothing is forgotten, or the origin's versions say nothing of what the copies had
 	}
 	known, err := m.ids.keys(s)
