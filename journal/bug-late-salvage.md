@@ -2,7 +2,6 @@
 
 **Open.** It is fixed for writes, however many. It is left for deletes: once a group has deleted over 524,288 rows since the override, and a partition over a sixteenth of its own,
 the salvaged rows which that partition lacks are in doubt. `--doubtful take` then brings deleted rows back, and `keep` leaves out rows that only the lost history had added.
-It is also left after a rescue of over a million rows from an origin disk whose log ended in entries that a later salvage's history lacks. `TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt` shows that.
 
 **How it showed.** A region was cut off through a restore, an override and the other region's salvage. The trainer went on. When the region returned, the guide said to import its rows with `--doubtful take`.
 
@@ -23,13 +22,17 @@ But each record holds half a million rows, which a real model passes in seconds.
    An image that is saved while an override is applied leaves that override to the log.
 2. After an override, the origin keeps a partition's tombstones until they take a sixteenth as much memory as its rows. It also remembers the newest that it has really dropped, which a second override used to hide.
 3. Of a rescue whose rows it has forgotten, a group still remembers how far the copy had got ([`ledger/rescued.go`](../internal/publishing/ledger/rescued.go)). A row from beyond there is taken.
-   So after an origin disk, which had every change up to there, `keep` is right for the rest, unless its log ended in entries that the later copy's history lacks. After a region, salvage its folders together with the later ones.
+   So after an origin disk, which had every change up to there, `keep` is right for the rest. After a region, salvage its folders together with the later ones.
+
+**The third fix** is for a disk whose log ended in entries that were never committed. No later history leads through those, so part 3 took no row at all after such a disk.
+A group now remembers how new each rescue's own rows were, and keeps those of the tail one by one. What a later leader wrote is newer than the tail, if that leader had all that the disk knew to be committed.
 
 The small records stay, for a small model that deletes most of its rows.
 
 **Tests.** For the first, `TestADeleteAfterAnOverrideOutlastsItsTombstone`, `TestLaterOverridesHideNoChangeSinceTheFirst`, `TestADropAfterAnOverrideLetsNoRowBack` and `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote`.
 For the second, `TestASecondOverrideHidesNoChangeHoweverManyRowsWereWritten`, `TestImagesThatAreSavedAmidOverridesHideNoChange`, `TestAfterAnOverrideTheOriginKeepsTombstonesThatTakeLittleRoom`,
 `TestATombstoneThatIsDroppedAfterASecondOverrideLetsNoRowBack`, `TestAnOverrideThatAnEarlierReleaseAppliedCountsAsTheFirst`, and the cases "too many" of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost`.
+For the third, `TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt` and `TestALargeRescueFromADiskIsJudgedAsASmallOneIs`. It was not run on real processes.
 The case of 1.8 million rows was run again on real processes, from checkpoints, and all 100 rows were right. The releases 294155b and a173961 then started on those folders. Parts 2 and 3 were tested at that size on no real cluster.
 `TestADeleteOutlastsItsTombstoneHoweverManyRowsWereDeleted` is expected to fail.
 
@@ -42,5 +45,9 @@ The case of 1.8 million rows was run again on real processes, from checkpoints, 
 - After a rescue of over a million rows, a group's image has up to about 20 MB more.
 - An earlier release passes over all of this, and saves none of it. What a member has loaded from such an image may be in doubt as before.
 
-**What is left.** To tell a row that it has deleted from one that it never had, the origin must keep something for each deleted key, and ids may churn for ever. So no bounded memory is right for every case.
-It could keep every tombstone until the operator says that nothing will come back, and refuse deletes when memory is full. That needs a new command, and stops a trainer for the sake of a region that may never return. It was not built.
+**What is left, and why no fix is possible in bounded room.** Let the lost history have added n ids that the restored origin never had. After the override, a trainer deletes some of them, having added them or not.
+Whichever it chose, the origin ends with the same rows, and the salvage is the same. A right import adds exactly the others, so the origin must be in a different state for each of the 2^n choices: it needs n bits, in memory or on disk.
+It does not know those ids until the salvage comes, nor whether one ever will, and ids may churn for ever. So for any fixed room there is an n that defeats it. What it can do is know when it has forgotten, and it does: the rows are in doubt, and the import fails.
+
+- A Bloom filter of deleted keys only moves the limit. It can show that a row was not deleted, but never that it was, so a deleted row stays in doubt. Once it is full, all do. It was not built.
+- The origin could keep every tombstone until the operator says that nothing will come back, and refuse deletes when its room is full. That stops a trainer for the sake of a region that may never return. It was not built either.

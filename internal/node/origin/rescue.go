@@ -157,7 +157,10 @@ func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, salvag
 			rows = append(rows, row.Row{Key: lost.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i])})
 		}
 	}
-	return ledger.SourcesEntry(judgedAt, lost.Table, rows, positionOf(request))
+	if request.Guessed { // a log alone has only some of the changes
+		return ledger.SourcesEntry(judgedAt, lost.Table, rows, positionOf(request))
+	}
+	return ledger.DiskSourcesEntry(judgedAt, lost.Table, rows, positionOf(request), row.Version(request.UnsureFrom))
 }
 
 // positionOf returns how far the salvaged copies had got, and by which history.

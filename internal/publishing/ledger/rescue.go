@@ -299,14 +299,17 @@ func (l *Ledger) judge(rows *rowset.Set, table row.Table, alone untouched, earli
 	}
 	// An earlier rescue may have brought the row back from the same history. Unless it has changed since, the newer of the two stands.
 	rescue := earlier()[salvaged.Key]
-	newer := rescue.at == changed && salvaged.Version > rescue.source ||
-		l.rescued.outdates(salvaged.Version, from, changed) && isWrittenAt(rows.Existing(table), salvaged.Key, changed)
+	newer, older := l.rescued.compareOlder(salvaged, from, changed)
+	if (newer || older) && !isWrittenAt(rows.Existing(table), salvaged.Key, changed) {
+		newer, older = false, false
+	}
+	newer = newer || rescue.at == changed && salvaged.Version > rescue.source
 	switch newer = newer && (value == nil || alone.forgotten < changed); {
 	case judgement.Verdict == Same:
 		judgement.ChangedBack = judgement.ChangedBack || newer
 	case newer:
 		judgement.Verdict = Lost
-	case rescue.at != 0 && salvaged.Version <= rescue.source:
+	case older, rescue.at != 0 && salvaged.Version <= rescue.source:
 		judgement.Verdict = Superseded
 	}
 	return judgement

@@ -2,7 +2,8 @@ package ledger
 
 // A rescue gives a row a new version, which says when it came back and not how new it is. So the group also remembers
 // the version that each rescued row had in the lost history. Another copy of that history is judged against those.
-// Of older rescues it remembers only how far each one's copy had got, which still shows that a row from beyond there is newer.
+// Of older rescues it remembers only how new each one's rows were, which still shows that a row from beyond there is newer.
+// It keeps those rows that may never have been committed, since no later history need lead through them.
 
 import (
 	"cmp"
@@ -37,6 +38,31 @@ type rescueSources struct {
 	From              history.Position
 	// Rows has each row's key, and its version in From.
 	Rows []byte
+	// UnsureFrom is that of the Provenance of an origin's disk, which had every change up to From.Highest. Otherwise it is zero.
+	UnsureFrom row.Version `json:",omitempty"`
+	// Newest is the highest version that has been left out of Rows. If it is zero, any up to From.Highest may have been.
+	Newest row.Version `json:",omitempty"`
+}
+
+// newestOf returns a version that a row of the rescue had at most.
+func (s rescueSources) newestOf(key row.Key) row.Version {
+	for packed := range slices.Chunk(s.Rows, sourceBytes) {
+		if row.Key(binary.LittleEndian.Uint64(packed)) == key {
+			return row.Version(binary.LittleEndian.Uint64(packed[8:]))
+		}
+	}
+	return cmp.Or(s.Newest, s.From.Highest)
+}
+
+// standing returns the version by which to compare a source with a row of another copy, which shares the history up to some version.
+//
+// That is the source's own, unless it is from the tail of a deposed leader's log: the other copy has all that the disk knew to be committed,
+// and ended the term before the source. What it has written since is newer than that tail, as in changes.deposedUpTo.
+func (s rescueSources) standing(source, other, shared row.Version) row.Version {
+	if s.UnsureFrom != 0 && shared != 0 && s.UnsureFrom-1 <= shared && shared < source && s.From.TermOf(source) == s.From.TermOf(shared) && wasWrittenAfter(other, shared) {
+		return shared
+	}
+	return source
 }
 
 // size is in rows, or in what takes as much room.
@@ -44,8 +70,13 @@ func (s rescueSources) size() int { return len(s.Rows)/sourceBytes + 4*len(s.Fro
 
 // SourcesEntry returns the entry that goes before a rescue, with the salvaged version of each of its rows.
 func SourcesEntry(judgedAt row.Version, table row.Table, salvaged []row.Row, from history.Position) []byte {
+	return DiskSourcesEntry(judgedAt, table, salvaged, from, 0)
+}
+
+// DiskSourcesEntry is SourcesEntry for an origin's disk whose log had entries, from some version on, that it did not know to be committed.
+func DiskSourcesEntry(judgedAt row.Version, table row.Table, salvaged []row.Row, from history.Position, unsureFrom row.Version) []byte {
 	from.Terms = from.Terms[max(0, len(from.Terms)-maxSourceTerms):]
-	sources := rescueSources{JudgedAt: judgedAt, Table: table, From: from}
+	sources := rescueSources{JudgedAt: judgedAt, Table: table, From: from, UnsureFrom: unsureFrom}
 	for _, r := range salvaged {
 		sources.Rows = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(sources.Rows, uint64(r.Key)), uint64(r.Version))
 	}
@@ -59,7 +90,7 @@ type rescued struct {
 	// recent is in order. Only the last may have no Version.
 	recent []rescueSources
 	size   int
-	// older is in order too. Each has a Version and no Rows, and all of those were at or below its From.Highest.
+	// older is in order too. Each has a Version, and only the Rows from its UnsureFrom on. All its rows were at or below its From.Highest.
 	older     []rescueSources
 	olderSize int
 }
@@ -86,12 +117,18 @@ func (r *rescued) announce(body []byte) error {
 
 // keepOlder passes over a rescue that had an export's rows, of which its position says nothing.
 func (r *rescued) keepOlder(sources rescueSources) {
+	var unsure []byte
 	for packed := range slices.Chunk(sources.Rows, sourceBytes) {
-		if row.Version(binary.LittleEndian.Uint64(packed[8:])) > sources.From.Highest {
+		switch version := row.Version(binary.LittleEndian.Uint64(packed[8:])); {
+		case version > sources.From.Highest:
 			return
+		case sources.UnsureFrom != 0 && version >= sources.UnsureFrom:
+			unsure = append(unsure, packed...)
+		default:
+			sources.Newest = max(sources.Newest, version)
 		}
 	}
-	sources.Rows = nil
+	sources.Rows = unsure
 	r.olderSize, r.older = r.olderSize+sources.size(), append(r.older, sources)
 	for r.olderSize > maxOlder {
 		r.olderSize -= r.older[0].size()
@@ -99,17 +136,20 @@ func (r *rescued) keepOlder(sources rescueSources) {
 	}
 }
 
-// outdates reports whether a salvaged version is known to be newer than every row of the older rescue that was given a version.
-func (r *rescued) outdates(salvaged row.Version, from history.Position, rescue row.Version) bool {
+// compareOlder reports whether a salvaged row is known to be newer, or no newer, than that of the older rescue that was given a version.
+func (r *rescued) compareOlder(salvaged row.Row, from history.Position, rescue row.Version) (newer, older bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i, found := slices.BinarySearchFunc(r.older, rescue, func(s rescueSources, version row.Version) int { return cmp.Compare(s.Version, version) })
 	if !found {
-		return false
+		return false, false
 	}
-	// As in of, that copy must lie on the way to the salvaged row, with no override between.
-	had := r.older[i].From
-	return had.Highest < salvaged && salvaged <= from.Highest && had.Highest.Era() == salvaged.Era() && had.Highest <= history.LastShared(from, had)
+	// As in of, that row must lie on the way to the salvaged one, with no override between.
+	sources := r.older[i]
+	shared := history.LastShared(from, sources.From)
+	had := sources.standing(sources.newestOf(salvaged.Key), salvaged.Version, shared)
+	newer = had < salvaged.Version && salvaged.Version <= from.Highest && had.Era() == salvaged.Version.Era() && had <= shared
+	return newer, !newer && sources.UnsureFrom != 0 && salvaged.Version <= shared
 }
 
 // note follows a publish that has taken effect.
@@ -169,6 +209,9 @@ func (r *rescued) of(table row.Table, salvaged []row.Row, from history.Position)
 		for packed := range slices.Chunk(sources.Rows, sourceBytes) {
 			key, source := row.Key(binary.LittleEndian.Uint64(packed)), row.Version(binary.LittleEndian.Uint64(packed[8:]))
 			version, asked := versions[key]
+			if asked && source <= sources.From.Highest {
+				source = sources.standing(source, version, shared())
+			}
 			// The older state must lie on the way to the newer, with no override between, which would have raised it unchanged.
 			// A row from beyond its salvage's position is an export's, and may be of another history.
 			if asked && version <= from.Highest && source <= sources.From.Highest && min(version, source) <= shared() && version.Era() == source.Era() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 // One region had the row's first lost change, and another its second.
@@ -143,9 +143,6 @@ func TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost(t *testing.T) {
 
 // An origin disk was merged first. Its log ended in entries that were never committed, and a region has a later leader's change.
 func TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt(t *testing.T) {
-	if knownbug.StillFails(t, "after a large rescue") {
-		return
-	}
 	f := newFixture(t)
 	f.mustApply(TermEntry(3), nil)
 	fork := f.mustApply(changeOfRow(noon, 1, 1))
@@ -166,4 +163,46 @@ func TestALargeRescueFromADiskWithAnUncommittedTailLeavesNoNewerRowInDoubt(t *te
 	f.rescued.size += maxRescued
 	f.mustApply(SourcesEntry(f.version, table, nil, lost.At(tail)), nil)
 	expectTaken("after a large rescue")
+}
+
+// One rescue has row 1 from what the disk knew to be committed, and row 2 from its tail. Forgetting it changes no verdict.
+func TestALargeRescueFromADiskIsJudgedAsASmallOneIs(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	fork := f.mustApply(changeOfRow(noon, 1, 1))
+	at := func(second time.Duration) row.Version { return fork.Next(noon.Add(second * time.Second)) }
+	lagging, committed, tail, newer := at(1), at(2), at(3), at(4)
+	lost := f.history.Begin(history.Term{ID: 5, After: fork})
+	elected := lost.Begin(history.Term{ID: 6, After: committed}).At(newer)
+	restored := lost.Begin(history.Term{ID: 8, After: lagging}).At(newer) // it lacks a committed write
+	f.mustApply(OverrideEntry(anHourLater, 7, 0), nil)
+	sources := []row.Row{{Key: table.Key(1), Version: committed}, {Key: table.Key(2), Version: tail}}
+	f.mustApply(DiskSourcesEntry(f.version, table, sources, lost.At(tail), committed+1), nil)
+	entry, err := PublishEntry(anHourLater, Stamp{}, batch.Batch{Table: table, IDs: []uint64{1, 2}, Values: make([]byte, 8)}, shape, 0)
+	f.mustApply(AsRescue(entry, f.version), err)
+	for _, when := range []string{"remembered", "forgotten", "reloaded"} {
+		for _, c := range []struct {
+			id      uint64
+			version row.Version
+			from    history.Position
+			want    Verdict
+		}{
+			{1, newer, elected, Lost}, {1, lagging, elected, Superseded},
+			{2, newer, elected, Lost}, {2, newer, restored, Doubtful}, {2, lagging, elected, Superseded}, {2, newer, lost.At(newer), Lost},
+		} {
+			salvaged := row.Row{Key: table.Key(c.id), Version: c.version, Value: []byte{9, 0, 0, 0}}
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, c.from); !ok || got[0].Verdict != c.want {
+				t.Errorf("%s: row %d at %d: got %+v, want %v", when, c.id, c.version, got, c.want)
+			}
+		}
+		if when == "remembered" {
+			f.rescued.size += maxRescued
+			f.mustApply(SourcesEntry(f.version, table, nil, lost.At(tail)), nil)
+			continue
+		}
+		var image bytes.Buffer
+		if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
