@@ -1,10 +1,17 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 // An import reads the origin to check a module's layout, and one that is behind its regions answers no read.
@@ -29,5 +36,62 @@ func TestASalvagedModuleIsImportedBeforeTheOverride(t *testing.T) {
 	c.overrideOnceRegionsAreSafe()
 	if output := c.mustCommand("import", rescued); strings.Contains(output, "were not checked") {
 		t.Errorf("after the override: %s", output)
+	}
+}
+
+// The salvage has a tower's weights and their seal, but not the partition of its layout. The origin has written its seals since.
+func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
+	c := start(t, smallest())
+	const layoutID = 1<<63 - 1
+	cluster, err := config.Load(c.ConfigPath)
+	c.must(err)
+	table, err := cluster.Table("tower")
+	c.must(err)
+	partitionOf := func(id uint64) partition.ID { return partition.Of(table.ID().Key(id), cluster.Partitions) }
+	sealsID := uint64(layoutID - 1)
+	for partitionOf(sealsID) != partitionOf(0) {
+		sealsID--
+	}
+	if partitionOf(layoutID) == partitionOf(0) {
+		t.Fatal("the layout is in the weights' partition")
+	}
+	layout, bits := [16]byte{7: 4}, make([]float32, 128) // four weights, and a digest of zero
+	bits[61] = 1
+	weightsOf := func(value float32) []byte { return client.Encode(nil, client.FP32, []float32{value, 0, 0, 0}) }
+	sealOf := func(value float32) []byte {
+		sum, seal := xxh3.Hash(append(layout[:], weightsOf(value)...)), make([]float32, 8)
+		for i := range seal {
+			seal[i] = float32(byte(sum >> (56 - 8*i)))
+		}
+		return client.Encode(nil, client.FP32, seal)
+	}
+	trainer := newTrainer(c.publisher("trainer"))
+	write := func(id uint64, value []byte) {
+		c.must(trainer.publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{id}, Values: value}))
+	}
+	write(layoutID, client.Encode(nil, client.FP32, bits))
+	backups := c.backUpOrigin()
+	write(sealsID, sealOf(1))
+	write(0, weightsOf(1))
+	c.awaitEqual(trainer)
+	host, rescued := c.Hosts[0], t.TempDir()
+	c.stopAll(host)
+	c.removeAll(filepath.Join(host.Data, fmt.Sprintf("*-%04d*", partitionOf(layoutID))))
+	if output, err := c.salvageLossCommand(rescued, []string{host.Data}, "--partial").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+	c.overrideOnceRegionsAreSafe()
+	trainer.publisher = c.publisher("restarted")
+	write(sealsID, sealOf(2)) // and it is stopped before it has published those weights
+
+	c.mustCommand("import", rescued)
+	rows, err := c.origin().Read(c.ctx, "tower", []uint64{0})
+	c.must(err)
+	seals, err := c.origin().Read(c.ctx, "tower", []uint64{sealsID})
+	c.must(err)
+	if !bytes.Equal(rows[0].Value, weightsOf(1)) || !bytes.Contains(seals[0].Value, sealOf(1)) {
+		t.Errorf("the weights are %v, and their seal is not among %v", rows[0].Value, client.Decode(nil, client.FP32, seals[0].Value))
 	}
 }

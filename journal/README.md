@@ -231,6 +231,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
+- [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)

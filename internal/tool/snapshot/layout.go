@@ -256,7 +256,7 @@ const haltPatience = 5 * time.Second
 func (m *importer) describeSalvaged(ctx context.Context, files *contents) error {
 	halted := false
 	for _, table := range files.tables {
-		if table.Retired || m.DryRun || files.layer(table, layoutID) == nil {
+		if table.Retired || m.DryRun || !files.hasModule(table) {
 			continue
 		}
 		saved, err := files.salvagedSeals(table)
@@ -281,6 +281,13 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 		}
 	}
 	return nil
+}
+
+// hasModule reports whether a salvage shows that a table has held a module. One that is partial may have only some of these rows.
+func (c *contents) hasModule(table client.Table) bool {
+	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, historyID, sealsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
+		return c.layer(table, id) != nil
+	})
 }
 
 // layer returns the block that has a layer of a dense table, or nil.
