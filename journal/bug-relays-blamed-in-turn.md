@@ -13,7 +13,9 @@ Each move began the comparisons again, across the link and inside the region, wh
 
 **Tests.** `TestRelaysThatAreBlamedInTurnWhileTheirRegionCatchesUpGetLongerEachTime` and `TestARelayThatIsReadyDoesNotWaitForItsSiblingsTenure`.
 
-**Cost.** After two such moves, a relay that is then really cut from its region keeps the work until its time is over, if its sibling is not ready.
+**Cost.** After two such moves, a relay that is then really cut from its region keeps the work until its time is over, if its sibling is not ready and it is short of CPU.
+At first that held whatever its CPU, and a tester showed a total cut that was found after 164 s, where it had taken 1 s: `TestARelayThatIsCutOffAndHasCPUToSpareLosesItsTenure`.
+To let no total cut wait would bring the turns back, since late echoes look like one: `TestRelaysThatLookCutOffInTurnForLackOfCPUGetLongerEachTime`.
 
 ## What is left
 

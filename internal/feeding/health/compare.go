@@ -14,7 +14,7 @@ func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 		if found && evenlyCut(r.connection, witness.connection) && j.mayBeTheCause(now, witness, r) {
 			found = false
 		}
-		if now < r.tenure.until && !witness.connection.Report.Ready {
+		if r.keepsWork(now, witness, evidence) {
 			found = false
 		}
 		if found && j.settled(now, r, witness) && witness.mayAccuse(now, r) && !j.sharedShortageExplains(now, evidence, r, witness) {

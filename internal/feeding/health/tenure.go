@@ -22,3 +22,9 @@ func (t tenure) next(now, memory time.Duration) tenure {
 	}
 	return tenure{began: now, until: now + 2*(now-t.began)}
 }
+
+// keepsWork reports whether a relay's tenure outweighs the complaints of its region.
+// Work can make any relay slow, but it makes one look cut off only if that one is short of CPU.
+func (r *record) keepsWork(now time.Duration, witness *record, evidence Evidence) bool {
+	return now < r.tenure.until && !witness.connection.Report.Ready && (!evidence.Total || r.slowdown() > 0)
+}

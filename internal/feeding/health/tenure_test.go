@@ -11,6 +11,13 @@ import (
 // catchUp has a region that is not ready complain of whichever relay has the work, until one has kept it for so long.
 // It returns that relay, or nil if none has within a limit.
 func (c *court) catchUp(takes, limit time.Duration) *Peer {
+	return c.catchUpWith(takes, limit, func(working, idle *Peer) {
+		idle.Report.Complaints = []Complaint{{Relay: working.Name, Own: true, Hosts: 1, MostHosts: true}}
+	})
+}
+
+// catchUpWith is catchUp with any sign of the work, which shows from a few seconds after each move.
+func (c *court) catchUpWith(takes, limit time.Duration, show func(working, idle *Peer)) *Peer {
 	c.a.Report.Ready, c.b.Report.Ready = false, false
 	working, idle, since := &c.a, &c.b, c.now
 	for deadline := c.now + limit; c.now-since < takes; c.run(tick) {
@@ -22,7 +29,7 @@ func (c *court) catchUp(takes, limit time.Duration) *Peer {
 		}
 		working.Report.Complaints, idle.Report.Complaints = nil, nil
 		if c.now-since > 5*time.Second {
-			idle.Report.Complaints = []Complaint{{Relay: working.Name, Own: true, Hosts: 1, MostHosts: true}}
+			show(working, idle)
 		}
 	}
 	return working
@@ -69,5 +76,36 @@ func TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime(t *testing.T) {
 			working, idle, since = idle, working, c.now
 		}
 		working.Reading = stalled
+	}
+}
+
+func cutOff(relay, sibling *Peer) {
+	sibling.Report.Complaints = []Complaint{{Relay: relay.Name, Own: true, Unreachable: true, Hosts: 3, MostHosts: true}}
+}
+
+func TestARelayThatIsCutOffAndHasCPUToSpareLosesItsTenure(t *testing.T) {
+	for _, takes := range []time.Duration{target, 3 * target, 10 * target} {
+		c := newCourt(t)
+		c.run(target)
+		working, sibling := c.catchUp(takes, 40*target), &c.a
+		if working == sibling {
+			sibling = &c.b
+		}
+		cutOff(working, sibling)
+		c.run(3 * time.Second)
+		if !slices.Equal(c.sick(), []string{working.Name}) {
+			t.Errorf("after work of %v, %s is cut off, and the verdicts are %v", takes, working.Name, c.judge.Verdicts())
+		}
+	}
+}
+
+// Echoes that are 2 s late make a relay unreachable to its region.
+func TestRelaysThatLookCutOffInTurnForLackOfCPUGetLongerEachTime(t *testing.T) {
+	const takes = 10 * target
+	c := newCourt(t)
+	c.run(target)
+	c.a.Report.Process.Slowdown, c.b.Report.Process.Slowdown = 2, 2
+	if c.catchUpWith(takes, 4*takes, cutOff) == nil {
+		t.Errorf("work that takes %v has been begun %d times, and has not ended", takes, c.changes)
 	}
 }
