@@ -4,6 +4,7 @@ import contextlib
 import math
 import random
 import time
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
@@ -150,8 +151,8 @@ class Discovery:
         self._renew()
         known = len(self._relays)
         descriptions = self._ask(timeout)
-        if self._hints:
-            descriptions = [each for each in descriptions if self._is_like_the_last(each)] or descriptions
+        if self._hints:  # Only a relay that is no hint may differ.
+            descriptions = list(filter(self._is_like_the_last, descriptions)) or self._ask(timeout, but=self._hints)
         if not self._pin.id and (cluster := _vouched_cluster(descriptions)):
             self._pin.id = cluster
             return self._refresh_from_relays(timeout)  # Relays of other clusters now refuse to answer.
@@ -194,9 +195,9 @@ class Discovery:
         is_ours = bool(self._pin.id) or relay.cluster_id == self._last.cluster_id
         return is_ours and (relay.site, relay.fingerprint) == (self._last.site, self._last.fingerprint)
 
-    def _ask(self, timeout: float) -> list[DescribeResponse]:
+    def _ask(self, timeout: float, but: Collection[str] = ()) -> list[DescribeResponse]:
         resting = {address for address, at in self._refused.items() if time.monotonic() - at < _REFUSAL_REST}
-        asked = [node for address, node in self._relays.items() if address not in resting]
+        asked = [node for address, node in self._relays.items() if address not in resting and address not in but]
         if not asked:
             raise FreshetError(
                 "the relays take no calls from another site: run this in their site. "

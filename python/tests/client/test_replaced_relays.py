@@ -116,3 +116,20 @@ def test_a_hint_at_a_strangers_relay_disturbs_no_reader_whose_relay_answers(answ
     with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
         assert addresses_after_rests(discovery, monkeypatch) == {HOST}
         assert discovery._pin.id != "theirs"
+
+
+@pytest.mark.parametrize("stranger", [{"cluster_id": "theirs"}, {"fingerprint": "other"}])
+def test_a_hint_at_a_strangers_relay_moves_no_reader_whose_relays_are_silent(answers, stranger):
+    answers[OLD] = listing(HOST, ready=False, cluster_id="ours", cluster_id_doubt="cut off")
+    answers[HOST] = DescribeResponse(site="europe", relays=[{"address": NEW}])
+    answers[NEW] = listing(NEW, ready=True, relays=[{"address": NEW}], **{"cluster_id": "ours", **stranger})
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        discovery.refresh(1)
+        del answers[OLD]
+        for _ in range(3):
+            with pytest.raises(FreshetError):
+                discovery.refresh(1)
+        del answers[NEW]
+        answers[OLD] = listing(HOST, ready=True, cluster_id="mended")  # A relay that the caller named may differ.
+        assert {host.node.address for host in discovery.refresh(1).hosts()} == {HOST}
+        assert discovery._pin.id == "mended"
