@@ -16,7 +16,7 @@ from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.fp_embeddingbag import ShardedFeatureProcessedEmbeddingBagCollection
 from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
-from torchrec.distributed.types import ShardedModule, ShardedTensor
+from torchrec.distributed.types import ShardedModule, ShardedTensor, ShardingEnv2D
 
 from freshet.changes import Changes
 from freshet.mirror import Mirror, OnPublished
@@ -46,6 +46,10 @@ def attach(
     Call it on every rank, each with a writer of its own. A rank publishes its shards, and rank 0 what all ranks
     hold. If the model has a delta tracker already, "freshet" must be among its consumers.
     """
+    if isinstance(model._env, ShardingEnv2D):  # Each replica has a rank 0, and they would overwrite each other.
+        raise ValueError(
+            "the model has replicas, as in a DMPCollection: shard it with a plain DistributedModelParallel"
+        )
     tracker = model.init_torchrec_delta_tracker(DeltaTrackerConfig(consumers=[CONSUMER]))
     if CONSUMER not in tracker.per_consumer_batch_idx and tracker not in _mirrors:
         raise ValueError(f"the model's delta tracker does not know {CONSUMER!r}: add that to its consumers")

@@ -72,3 +72,10 @@ def test_a_step_that_fails_lets_no_half_of_a_tower_out(tmp_path):
     loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
     with Cluster([{"name": "halved", "format": "fp32", "dense": True}]) as cluster:
         subprocess.run([sys.executable, script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
+
+
+def test_a_model_with_replicas_of_its_shards_is_refused(cluster, tmp_path):
+    script = Path(__file__).with_name("torchrec_replicas.py")
+    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
+    loopback["PYTHONDONTWRITEBYTECODE"] = "1"
+    subprocess.run([sys.executable, "-O", script, tmp_path, *cluster.origin_addresses], env=loopback, check=True)
