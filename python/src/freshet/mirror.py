@@ -543,6 +543,10 @@ def _left_out(request_to_stop: BaseException | None) -> FreshetError:
         "the trainer may have been stopped in the middle of an update, so some tables were published as they were "
         "before it: if the model is whole, call flush before close or sys.exit, or attach a new mirror"
     )
+    if isinstance(request_to_stop, BaseExceptionGroup):
+        request_to_stop = request_to_stop.subgroup(SystemExit) or request_to_stop.subgroup(KeyboardInterrupt)
+    while isinstance(request_to_stop, BaseExceptionGroup):
+        request_to_stop = request_to_stop.exceptions[0]
     if isinstance(request_to_stop, SystemExit):
         error = _LeftOutAtExitError(message)
         error.code = request_to_stop.code or message  # Python prints a text, and ends with status 1.
@@ -557,6 +561,8 @@ def _is_request_to_stop(failure: BaseException) -> bool:
 
     Not all that is no Exception: torch.distributed.checkpoint raises a BaseException for any failure.
     """
+    if isinstance(failure, BaseExceptionGroup):  # as Trio and AnyIO raise what their tasks did
+        return all(map(_is_request_to_stop, failure.exceptions))
     if isinstance(failure, RuntimeError | _LeftOutError) and failure.__context__:  # as from another mirror's block
         return _is_request_to_stop(failure.__context__)
     return isinstance(failure, SystemExit | KeyboardInterrupt | GeneratorExit | asyncio.CancelledError)

@@ -1,5 +1,6 @@
 """Signals, and updates that are more than one optimizer's step."""
 
+import asyncio
 import contextlib
 import time
 
@@ -243,3 +244,36 @@ def test_a_signal_between_two_optimizers_publishes_no_half_update(publisher):
         raise SystemExit
     if len(seen["tower"][-1]) > 1:
         raise HalfAnUpdateError
+
+
+def grouped(*errors):
+    """As Trio and AnyIO raise what their tasks did."""
+    return BaseExceptionGroup("tasks", [BaseExceptionGroup("more tasks", errors)])
+
+
+@pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt])
+@pytest.mark.parametrize("beside", [[], [asyncio.CancelledError()], [ZeroDivisionError()]], ids=repr)
+def test_a_request_to_stop_in_a_group_publishes_the_last_changes_unless_an_error_is_beside_it(publisher, stop, beside):
+    tower, users = make_tower(), nn.Embedding.from_pretrained(torch.zeros(4, 8))
+    optimizer, group = optim.SGD(tower.parameters(), lr=1), grouped(*beside, stop())
+    mirror, seen = attach(publisher, optimizer, {"tower": tower, "fp32": users}, every=3600)
+    mirror.flush()
+    optimizer.step()
+    users.weight.data += 1
+    with pytest.raises(BaseExceptionGroup) as raised, mirror:
+        raise group
+    assert raised.value is group
+    last = {0} if group.subgroup(Exception) else {1}
+    assert (seen["tower"][-1], seen["fp32"][-1]) == (last, last)
+
+
+@pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt])
+def test_a_request_to_stop_in_a_group_publishes_no_half_edit_and_says_so(publisher, stop):
+    tower = make_tower()
+    mirror, seen = attach(publisher, [], {"tower": tower}, every=3600)
+    mirror.flush()
+    tower[0].weight.data += 1
+    with pytest.raises(stop) as raised, mirror:
+        raise grouped(asyncio.CancelledError(), stop())
+    assert isinstance(raised.value, freshet.FreshetError)
+    assert seen["tower"] == [{0}]
