@@ -11,6 +11,6 @@ They are not told that they are in another site, since a Reader would then never
 
 **Tests.** `TestAHostThatHasHeardFromNoRelayKeepsItsCallersWithinTheBudget` and `TestAMapThatHasBeenToldNothingPlacesOnlyItsOwnSubnet`.
 
-**Cost.** While such a host waits for a relay, it looks down to gRPC and TLS callers in other subnets, and they cannot read why. A prober there that asks 20 times in a minute is not answered for the next, even at `/livez`.
+**Cost.** While such a host waits for a relay, it looks down to gRPC and TLS callers in other subnets, and they cannot read why. A prober there that asks [20 times in 10 s](bug-new-host-blocks-its-prober.md) is not answered for a minute, even at `/livez`.
 
 **Left.** The first tries of each address are [in no budget](bug-first-try-of-a-refused-client.md), as at any host.

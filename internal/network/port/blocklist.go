@@ -17,6 +17,9 @@ const (
 	freeRefusals = 20
 	// blockFor is how long it is then blocked, and how long a refusal counts.
 	blockFor = time.Minute
+	// probeCountsFor is how long a health probe counts, from a caller that may well be of this site.
+	// It is a budget's window, so one takes no more of these than of other refusals.
+	probeCountsFor = 10 * time.Second
 	// mostBlocked addresses fit in a socket's filter on any kernel. Of more, the newest are left out.
 	mostBlocked = 128
 	// mostRefused bounds the addresses whose refusals are counted.
@@ -41,9 +44,9 @@ type blocklist struct {
 }
 
 type refusedCaller struct {
-	called   netip.Addr
-	refusals int
-	until    time.Time
+	called       netip.Addr
+	refusals     int
+	since, until time.Time
 }
 
 func newBlocklist(listener *net.TCPListener) *blocklist {
@@ -52,6 +55,15 @@ func newBlocklist(listener *net.TCPListener) *blocklist {
 
 // note counts a refusal. It reports whether the caller is still to be told the reason.
 func (b *blocklist) note(caller, called netip.Addr, now time.Time) (tell bool) {
+	return b.count(caller, called, now, blockFor)
+}
+
+// noteProbe is note for a health probe that the node cannot place yet. To block one would have the node killed as dead.
+func (b *blocklist) noteProbe(caller, called netip.Addr, now time.Time) (tell bool) {
+	return b.count(caller, called, now, probeCountsFor)
+}
+
+func (b *blocklist) count(caller, called netip.Addr, now time.Time, countsFor time.Duration) (tell bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	entry := b.refused[caller]
@@ -59,8 +71,11 @@ func (b *blocklist) note(caller, called netip.Addr, now time.Time) (tell bool) {
 		if len(b.refused) == mostRefused {
 			return false
 		}
-		entry = &refusedCaller{called: called, until: now.Add(blockFor)}
+		entry = &refusedCaller{called: called, since: now}
 		b.refused[caller] = entry
+	}
+	if until := entry.since.Add(countsFor); until.After(entry.until) {
+		entry.until = until
 	}
 	entry.refusals++
 	if entry.refusals == freeRefusals && len(b.blocked) < mostBlocked {

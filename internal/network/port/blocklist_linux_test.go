@@ -133,3 +133,34 @@ func TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes(t 
 		<-served
 	}
 }
+
+func TestASteadyProberThatCannotBePlacedYetIsNeverBlocked(t *testing.T) {
+	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	// answered counts the answers in 50 s to a caller that probes some times a second, and may have called once first.
+	answered := func(rate int, alsoCalls bool) (count int) {
+		b, now, caller := newBlocklist(listener), time.Now(), netip.MustParseAddr("10.0.0.77")
+		if alsoCalls {
+			b.note(caller, caller, now)
+		}
+		for range 50 {
+			for range rate {
+				if b.noteProbe(caller, caller, now) {
+					count++
+				}
+			}
+			now = now.Add(time.Second)
+			b.release(now, func(_, _ netip.Addr) bool { return false })
+		}
+		return count
+	}
+	if got := answered(1, false); got != 50 {
+		t.Errorf("%d of 50 probes were answered", got)
+	}
+	if got := answered(3, false); got != freeRefusals {
+		t.Errorf("%d probes of a flood were answered", got)
+	}
+	if got := answered(1, true); got != freeRefusals-1 {
+		t.Errorf("%d probes were answered after a call, which counts for a minute", got)
+	}
+}

@@ -52,14 +52,17 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 	if p.Charge != nil && site != "" {
 		p.Charge(site, refusalBytes)
 	}
-	if !p.blocklist.note(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr()), time.Now()) {
+	note, say := p.blocklist.note, sayOtherSite
+	if errors.Is(reason, errSitesUnknown) {
+		say = p.sayNotYet
+		if isProbe(first) {
+			note = p.blocklist.noteProbe
+		}
+	}
+	if !note(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr()), time.Now()) {
 		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
-	say := sayOtherSite
-	if errors.Is(reason, errSitesUnknown) {
-		say = p.sayNotYet
-	}
 	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && say(conn, first) == nil {
 		time.Sleep(refusalPatience) // a reset now could overtake the refusal
 	}
@@ -150,10 +153,12 @@ func sayOtherSite(conn net.Conn, first [3]byte) (err error) {
 	return err
 }
 
+func isProbe(first [3]byte) bool { return string(first[:]) == "GET" }
+
 // sayNotYet answers a plain HTTP probe. Any other caller is only reset, as by a node that is down:
 // it may well be of this site, and a client that is told otherwise does not come back.
 func (p *Port) sayNotYet(conn net.Conn, first [3]byte) error {
-	if string(first[:]) != "GET" {
+	if !isProbe(first) {
 		return errSitesUnknown
 	}
 	const live = "GET /livez"
