@@ -17,7 +17,7 @@ from torch import nn
 from freshet.batch import Batch
 from freshet.changes import Snapshot
 from freshet.errors import FencedError
-from freshet.formats import decode
+from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
@@ -179,11 +179,17 @@ def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
     return [seal.tobytes() for seal in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
 
 
-def _coarsest_grid(weights: NDArray[np.float32]) -> Grid:
-    """Its step is the largest power of two of which all are multiples."""
-    fractions, exponents = np.frexp(weights[weights != 0])
+def _earlier_grids(format: Format, held: NDArray[np.float32], weights: NDArray[np.float32]) -> list[Grid]:
+    """The grids that may have rounded weights to held, since a table's grid changes."""
+    fractions, exponents = np.frexp(held[held != 0])
     digits = (fractions * 2**24).astype(np.int32)
-    return Grid(float(np.ldexp((digits & -digits).astype(np.float64), exponents - 24).min())) if len(digits) else Grid()
+    steps = np.ldexp((digits & -digits).astype(np.float64), exponents - 24)
+    # No step is over half the root mean square. What lies on a coarser one, as ones and zeros do, was never rounded.
+    if not len(steps) or (step := float(steps.min())) > np.sqrt(np.square(weights).mean(dtype=np.float64)) / 2:
+        return []
+    # A format of 16 bits rounds again, and may hide a finer step. It has at most 16 bits fewer than the weights.
+    is_hidden = format in (Format.FP16, Format.BF16) and np.allclose(weights, held, rtol=2**-7, atol=step)
+    return [Grid(step / 2**halvings) for halvings in range(17 if is_hidden else 1)]
 
 
 class LayoutRow:
@@ -217,11 +223,11 @@ class LayoutRow:
         """Returns the bytes of some weights, if they are the module's first ones, rounded or not."""
         if self._first is None or held is None or len(held) != self._layout.size:
             return None
-        weights = self._first.read()
-        for each in Grid(), grid, _coarsest_grid(held):  # The table's grid may have changed since.
-            values = each.encode(self._table.format, np.zeros(1, np.uint64), weights)
-            if np.array_equal(decode(self._table.format, values)[0], held):
-                return values[0, :]
+        format, weights = self._table.format, self._first.read()
+        for each in Grid(), grid, *_earlier_grids(format, held, weights):
+            values = each.encode(format, np.zeros(1, np.uint64), weights)
+            if np.array_equal(decode(format, values)[0], held):  # Their zeros may yet differ in sign.
+                return (values if format is Format.INT8 else encode(format, held[np.newaxis]))[0, :]
         return None
 
     def _seal(
