@@ -87,6 +87,7 @@ class Layout:
         lacks_them = any(not getattr(part, "_fsdp_use_orig_params", True) for part in self._module.modules())
         if lacks_them or any(getattr(tensor, "_fsdp_flattened", False) for tensor in self._named.values()):
             raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
+        check_not_gathered(self._module, what)
         for name, tensor in self._named.items():
             check_plain(tensor, f"{name} of {what}")
             if tensor.is_complex() or (isinstance(tensor, nn.Parameter) and not tensor.is_floating_point()):
@@ -300,3 +301,14 @@ def check_plain(tensor: torch.Tensor, what: str) -> None:
         raise ValueError(f"{what} has no values yet: initialise the module first")
     if type(tensor.detach()) is not torch.Tensor or tensor.layout != torch.strided or tensor.is_quantized:
         raise ValueError(f"{what} is sharded, sparse or quantized: give a module with plain tensors")
+
+
+def check_not_gathered(module: nn.Module, what: str) -> None:
+    """After a forward pass, fully_shard may leave plain copies in a module. They may be rounded, and are later freed.
+
+    It hooks the state dict of just those modules that have a parameter which it shards.
+    """
+    for part in list(module.modules()):
+        for hook in list(part._state_dict_pre_hooks.values()):
+            if str(getattr(hook, "__module__", "")).startswith("torch.distributed.fsdp._fully_shard"):
+                raise ValueError(f"{what} is sharded by FSDP: list it in ignored_params, or give a module built apart")

@@ -20,7 +20,7 @@ from torch.nn.utils import parametrizations, parametrize
 from freshet.arrays import Positions, as_numpy
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.layout import Layout, LayoutRow, check_plain
+from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
@@ -91,6 +91,7 @@ class EmbeddingRows(Matrix):
     def count_rows(self) -> int:
         if self._refusal:
             raise self._refusal
+        check_plain(self._pinned, f"the weight of {self._what}")
         return super().count_rows()
 
 
@@ -139,6 +140,7 @@ class LayersSnapshot:
 
     def read(self) -> NDArray[np.float32]:
         layers = self._layers
+        check_not_gathered(layers._module, f"the module for table {layers._table!r}")
         for copy in self._copies:
             check_plain(copy, f"a tensor of the module for table {layers._table!r}")
         if [copy.shape for copy in self._copies] != layers._shapes or self._layout.digest != layers._digest:
@@ -202,6 +204,7 @@ def _weight_of(module: nn.Embedding | nn.EmbeddingBag) -> torch.Tensor:
 
 def _check_embedding(module: nn.Module, what: str) -> None:
     """Refuses a module whose rows are not, at all times, those of its weight."""
+    check_not_gathered(module, what)
     state = Layout(module).names()
     if "weight" not in state and not parametrize.is_parametrized(module, "weight"):
         raise ValueError(

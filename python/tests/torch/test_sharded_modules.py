@@ -1,0 +1,75 @@
+"""Modules that PyTorch shards after attach, or has gathered for the moment."""
+
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecisionPolicy, fully_shard
+from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
+
+import freshet.torch
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+CPU = torch.device("cpu")
+
+
+@pytest.fixture(autouse=True)
+def process_group(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo0" if sys.platform == "darwin" else "lo")
+    dist.init_process_group("gloo", init_method=f"file://{tmp_path}/store", rank=0, world_size=1)
+    yield
+    dist.destroy_process_group()
+
+
+def make_model():
+    return nn.Sequential(nn.Embedding(10, 8), nn.Linear(8, 8))
+
+
+def shard_and_evaluate(model):
+    """Until the next backward pass, the modules then have plain copies of their weights, which are rounded."""
+    fully_shard(model, mp_policy=MixedPrecisionPolicy(param_dtype=torch.bfloat16))
+    with torch.no_grad():
+        model(torch.arange(10))
+
+
+SHARD = {
+    "fully_shard": fully_shard,
+    "gathered": shard_and_evaluate,
+    "by_column": lambda model: parallelize_module(model, init_device_mesh("cpu", (1,)), {"*": ColwiseParallel()}),
+}
+
+
+@pytest.mark.parametrize("how", SHARD)
+@pytest.mark.parametrize(("table", "part"), [("users", 0), ("tower", 1)])
+def test_a_sharded_module_is_refused(publisher, table, part, how):
+    model = make_model()
+    SHARD[how](model)
+    with pytest.raises(ValueError, match=f"table '{table}' is sharded"):
+        freshet.torch.attach(publisher, [], {table: model[part]}).close()
+
+
+@pytest.mark.parametrize("how", SHARD)
+@pytest.mark.parametrize(("table", "part"), [("users", 0), ("tower", 1)])
+def test_a_module_that_is_sharded_after_attach_fails_the_next_flush(publisher, table, part, how):
+    model = make_model()
+    mirror = freshet.torch.attach(publisher, [], {table: model[part]}, every=3600)
+    mirror.flush()
+    SHARD[how](model)
+    with pytest.raises(ValueError, match=f"table '{table}' is sharded"):
+        mirror.close()
+
+
+@pytest.mark.parametrize("how", ["fully_shard", "flattened", "hidden"])
+def test_an_embedding_that_fsdp_ignores_is_mirrored(publisher, how):
+    model = make_model()
+    ignored = [model[0].weight]
+    if how == "fully_shard":
+        fully_shard(model, ignored_params=set(ignored))
+    else:
+        FullyShardedDataParallel(model, device_id=CPU, use_orig_params=how == "flattened", ignored_states=ignored)
+    with freshet.torch.attach(publisher, [], {"users": model[0]}) as mirror:
+        pass
+    assert mirror.published == 10
