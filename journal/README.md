@@ -225,12 +225,17 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two ways in which clients lost track of nodes](bug-clients-lose-track-of-nodes.md)
 - [`close` from `atexit`, or after an error, published a half-loaded tower](bug-close-after-an-error-in-an-edit.md)
 - [`close` in a signal's handler published half an update](bug-close-in-a-handler.md)
+- [A mirror misjudged whether coarse weights were its module's](bug-coarse-weights-at-attach.md)
 - [Rows with chosen ids were one long step for digests](bug-crowded-range-is-one-step.md)
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
+- [Ctrl-C inside an exception group left the last changes unpublished](bug-ctrl-c-in-a-group.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
+- [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
+- [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
+- [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
 - [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
@@ -365,6 +370,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
+- [Each replica of a `DMPCollection` published the same tables](bug-torchrec-replicas.md)
 - [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)
 - [One rank's shard of a tower was published for the whole](bug-tower-inside-fsdp.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](bug-tower-never-still.md)
