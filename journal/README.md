@@ -383,6 +383,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
+- [An upgrade stalled at a member that had been filled from the first to be upgraded](bug-upgrade-stalls-after-a-round.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)
 - [An upgrade stopped a region whose files gave its relays different addresses](bug-upgrade-with-unlike-addresses.md)
 - [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)

@@ -91,6 +91,16 @@ func (m *member) uncompared() bool {
 	return m.raft != nil && m.currentAsOf > 0 && m.condition.Digest.Round == 0
 }
 
+// aheadOfLeader reports whether the member's rows are withheld after a round that its leader has not ended, and may have sat out.
+func (m *member) aheadOfLeader() bool {
+	if !m.loaded || m.raft == nil || m.leader == 0 || m.leadership != nil {
+		return false
+	}
+	node, _ := m.nodeOf(m.leader)
+	leader, own := m.answers[node], m.condition.Digest.Round
+	return own != 0 && !m.condition.Digesting && leader.Digest.Round != own
+}
+
 func (m *member) anyUncompared(now time.Duration) bool {
 	found := m.uncompared()
 	for _, s := range m.known.Seats {

@@ -215,6 +215,15 @@ func (w *watcher) Poll(now time.Duration) group.Condition {
 			condition.Digest, condition.Digesting = group.Digest{}, true
 		}
 	}
+	if p := w.process; p.sitsOutAfter.Round != 0 && condition.Digest.Round != p.sitsOutAfter.Round {
+		if p.satOut == 0 {
+			p.satOut = condition.Digest.Round
+		}
+		if condition.Digest.Round == p.satOut {
+			condition.Digest = p.sitsOutAfter
+		}
+	}
+	w.process.lastDigest = condition.Digest
 	condition.Damaged = condition.Damaged || w.damaged
 	if w.damaged {
 		w.stall, w.slowLoad = w.slowLoad, 0

@@ -50,6 +50,9 @@ type process struct {
 	// firstRoundNeverEnds has its machine say that it is still in firstRound, until a later round has ended.
 	firstRoundNeverEnds bool
 	firstRound          uint64
+	// sitsOutAfter, unless it is zero, is the digest that its machine goes on giving in place of that of the next round, satOut.
+	sitsOutAfter, lastDigest group.Digest
+	satOut                   uint64
 
 	*machine
 	node     *group.Node

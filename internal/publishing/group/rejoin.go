@@ -112,7 +112,7 @@ func (g *group) standing(now time.Duration) *answer {
 		if !g.leaving && !a.Unfit && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
 			a.Warm, a.Reach = m.warm(), g.condition.Reach
 		}
-		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared(), m.copiedFrom
+		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared() || m.aheadOfLeader(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
 		a.Eligible, a.Differing, a.Written = m.eligible(), m.handicap(now), m.lastWritten()
 		a.WrittenSinceOverride = g.condition.WrittenSinceOverride

@@ -66,3 +66,24 @@ func TestAMemberInARoundThatItsLeaderSatOutAsksForAnother(t *testing.T) {
 		}
 	})
 }
+
+// The member has ended that round, but nobody who could vouch for it took part.
+func TestAMemberThatEndedARoundWhichItsLeaderSatOutAsksForAnother(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		for _, m := range w.machines {
+			m.auditEvery, m.process = time.Hour, nil
+			m.start()
+		}
+		w.run(35 * time.Second)
+		leader, other, follower := w.machines[0], w.machines[1], w.machines[2]
+		w.await(5*time.Second, w.leads(leader))
+		leader.process.sitsOutAfter = leader.process.lastDigest
+		follower.process = nil
+		follower.start()
+		other.process.sitsOutAfter = other.process.lastDigest
+		w.run(20 * time.Second)
+		if why := follower.process.status(0).Unready(); why != "" || leader.process.satOut == 0 {
+			w.violate("%s is not ready, after the leader sat out round %d: %s", follower.name, leader.process.satOut, why)
+		}
+	})
+}
