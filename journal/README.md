@@ -243,6 +243,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
 - [Dropping a table after an override put the lost rows of every other table in doubt](bug-drop-puts-other-tables-in-doubt.md)
 - [After a loss of power, nothing was published while each region lacked a relay](bug-each-region-lacks-a-relay.md)
+- [An earlier release took an origin's folder, and skipped its override](bug-earlier-release-skips-an-override.md)
 - [A `close` that succeeded left an old tower, if an optimizer had sat the last update out](bug-edit-after-a-skipped-step.md)
 - [A node with no member could vouch for a backup](bug-empty-node-vouches-for-a-backup.md)
 - [One publish to a rounded table kept an import from bringing back any row](bug-every-rescued-row-in-doubt.md)

@@ -141,6 +141,13 @@ func Run(ctx context.Context, options Options) (err error) {
 			_ = folder.Remove(disk.OriginalFile) // a disk that cannot do that takes no write either
 		}
 	}
+	raised, err := disk.RaiseFormat(folder)
+	if err == nil && raised && !copied {
+		err = disk.MarkOriginal(folder) // or the change would look like a backup's
+	}
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", folder, err)
+	}
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
 	if err := o.asides.removeUnfinished(); err != nil {
 		return err

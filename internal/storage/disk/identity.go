@@ -19,6 +19,8 @@ const (
 	IdentityFile = "IDENTITY"
 	// format numbers the layout of a data folder and of everything in it.
 	format = 1
+	// logFormat is that of a folder with an origin's log. A release of format 1 may skip entries that it does not know, such as an override.
+	logFormat = 2
 	// maxIdentityBytes is far more than any identity needs.
 	maxIdentityBytes = 64 << 10
 )
@@ -79,7 +81,10 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 // mendSignature writes a damaged identity again, if either of its two lines is still the one that self would have written.
 // That shows the folder to be this node's. With another member's log and votes, it could count as two.
 func mendSignature(folder FS, self Identity, id clusterid.ID) bool {
-	expected := signature{format, self, &id}
+	return mendAs(folder, signature{format, self, &id}) || self.Role == originRole && mendAs(folder, signature{logFormat, self, &id})
+}
+
+func mendAs(folder FS, expected signature) bool {
 	var whole bytes.Buffer
 	text, err := readIdentityFile(folder)
 	if err != nil || expected.writeTo(&whole) != nil {
@@ -112,9 +117,21 @@ func Sign(folder FS, self Identity) error {
 	return nil
 }
 
+const originRole = "origin"
+
+// RaiseFormat has earlier releases refuse an origin's folder. It must come before the first write to the log, and reports whether it changed anything.
+func RaiseFormat(folder FS) (raised bool, _ error) {
+	found, err := readSignature(folder)
+	if err != nil || found.Format == logFormat {
+		return false, err
+	}
+	found.Format = logFormat
+	return true, Replace(folder, IdentityFile, found.writeTo)
+}
+
 func (s signature) admit(self Identity) error {
 	switch {
-	case s.Format != format:
+	case s.Format != format && (s.Format != logFormat || s.Role != originRole):
 		return fmt.Errorf("it is in format %d, and this freshet reads format %d: run the release that wrote it, or %w",
 			s.Format, format, ErrForeign)
 	case s.Cluster != self.Cluster:
