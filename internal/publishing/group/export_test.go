@@ -88,3 +88,12 @@ func (n *Node) MisplaceCachedEntry(random *rand.Rand) {
 		cache[len(cache)-1] = e
 	})
 }
+
+// AsOfEarlierRelease leaves out of a claim what that would not say.
+func (m Message) AsOfEarlierRelease() Message {
+	if m.question != nil {
+		q := *m.question
+		q.KnowsOverrides, m.question = false, &q
+	}
+	return m
+}

@@ -72,6 +72,8 @@ type member struct {
 	fetchAt    time.Duration
 
 	seen seenWrites
+	// refusedRelease is the last node whose claim was refused for its release.
+	refusedRelease string
 }
 
 type pendingRoster struct {

@@ -36,6 +36,8 @@ type question struct {
 	// is still Seen. The condition makes a late or repeated claim harmless.
 	Claim uint64
 	Seen  roster
+	// KnowsOverrides says that the asker applies all that an override does. An earlier release may let fenced writers back.
+	KnowsOverrides bool `json:",omitempty"`
 	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
 	Log     *excerpt `json:",omitempty"`
 	Subject subject  `json:",omitzero"`
