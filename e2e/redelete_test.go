@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -20,6 +21,22 @@ import (
 
 // dropTombstones does to a stopped host's folder what two bounds would have done.
 func (c cluster) dropTombstones(host *local.Process) {
+	c.t.Helper()
+	c.editPartitions(host, func(rows *rowset.Set) {
+		for _, table := range rows.Tables() {
+			for slot := range table.Scan(row.Range{}.Keys()) {
+				if r := table.Row(slot); r.Deleted() {
+					rows.Advance(max(rows.Frontier, r.Version))
+					rows.RaiseHorizon(r.Version)
+					table.Remove(slot)
+				}
+			}
+		}
+	})
+}
+
+// editPartitions rewrites each partition in a stopped host's folder.
+func (c cluster) editPartitions(host *local.Process, edit func(*rowset.Set)) {
 	c.t.Helper()
 	cluster, err := config.Load(c.ConfigPath)
 	c.must(err)
@@ -34,15 +51,7 @@ func (c cluster) dropTombstones(host *local.Process) {
 			rows, err = rowset.Load(r)
 			return err
 		}))
-		for _, table := range rows.Tables() {
-			for slot := range table.Scan(row.Range{}.Keys()) {
-				if r := table.Row(slot); r.Deleted() {
-					rows.Advance(max(rows.Frontier, r.Version))
-					rows.RaiseHorizon(r.Version)
-					table.Remove(slot)
-				}
-			}
-		}
+		edit(rows)
 		c.must(checkpoint.WritePartition(folder, owner, id, p, func(w io.Writer) error {
 			_, err := rows.Save(w, noLock{})
 			return err
@@ -147,4 +156,28 @@ func TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten(t *testing.
 	}
 	expect(`40 +0 +0`, joint[0], "--doubtful", "take")
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
+}
+
+// A host was stopped while it followed an override, so its copy has no position. It lacks rows whose tombstones it had dropped.
+func TestRedeleteCountsTheRowsThatACopyWithNoPositionLacks(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids, host, rescued := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Hosts[0], t.TempDir()
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, nil, ids[50:])
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.dropTombstones(host)
+	c.editPartitions(host, func(rows *rowset.Set) {
+		rows.History.Restamped = rows.Frontier.NextEra(time.Now())
+		rows.RaiseCeiling(rows.History.Restamped)
+	})
+	if output, err := c.salvage(rescued, host.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	if output := c.mustCommand("redelete", rescued, "--doubtful", "take"); !regexp.MustCompile(`users +0 +0 +50\n`).MatchString(output) {
+		t.Errorf("got %s", output)
+	}
 }

@@ -308,9 +308,10 @@ func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s
 }
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
+// If the salvage has no position, the origin finds them all in doubt, so they are only counted.
 func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, deletesIntact func() bool) error {
-	if !salvage.mayLackDeleted(s, deletes) || m.newRescue(salvage, s).Highest == 0 {
-		return nil // nothing is forgotten, or the origin's versions say nothing of what the copies had
+	if !salvage.mayLackDeleted(s, deletes) || m.isForeign(salvage) {
+		return nil // nothing is forgotten, or countForeignAbsences will see to it
 	}
 	known, err := m.ids.keys(s)
 	if err != nil {
