@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
@@ -86,6 +87,9 @@ type pausedOrigin struct {
 func (o pausedOrigin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	if request.Partition == 0 && request.From != 0 {
 		o.between()
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Minute) // the pause is not the origin's
+		defer cancel()
 	}
 	return o.Origin.List(ctx, request)
 }
@@ -114,7 +118,11 @@ func TestRedeleteTakesADeleteThatWasMadeBetweenAnExportsPages(t *testing.T) {
 		_, err := snapshot.Export{Origin: source, Folder: folder, FileBytes: 1 << 30, Progress: &snapshot.Progress{}}.Run(c.ctx)
 		done <- err
 	}()
-	<-paused
+	select {
+	case <-paused:
+	case err := <-done:
+		t.Fatalf("the export ended before its second page: %v", err)
+	}
 	c.publishUsers(trainer, 3, second.Ids[:20], nil)
 	backups := c.backUpOrigin()
 	c.publishUsers(trainer, 4, nil, second.Ids[:20])
