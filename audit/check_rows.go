@@ -356,6 +356,9 @@ func (v *verdict) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 	if highest := h.highest[s.Row]; s.Version < highest.Version && !v.Hosts[a.Host].Amnesiac {
 		v.breach("forward", "%s answered %v for %s at %s, after %v at %s", host, s, v.name(s.Row), seconds(a.Sent), highest, seconds(h.when[s.Row]))
 	}
+	if a.Sent < v.BoundSince {
+		return
+	}
 	if v.stalest = max(v.stalest, age); age > v.Bound {
 		checker := "fresh"
 		if lacks.Hash == 0 {

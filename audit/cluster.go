@@ -101,6 +101,7 @@ func (s shard) overlaps(other shard) bool {
 
 type node struct {
 	name, role, ip string
+	alias          string // The name that it is listed under, if it has taken another node's.
 	site           int
 	shard          shard // The zero shard on origin nodes and dedicated relays.
 	host           int   // Its place in Record.Hosts, if it serves.
@@ -123,8 +124,9 @@ type process struct {
 	ended   chan struct{}
 }
 
-func (n *node) String() string { return n.name }
-func (n *node) serves() bool   { return n.shard.count > 0 }
+func (n *node) String() string   { return n.name }
+func (n *node) listedAs() string { return cmp.Or(n.alias, n.name) }
+func (n *node) serves() bool     { return n.shard.count > 0 }
 
 // alive returns the node's process, or nil if it has none.
 func (n *node) alive() *process {
@@ -258,9 +260,9 @@ func (r *run) configuration() string {
 	list := func(site int, indent string) {
 		for _, n := range r.find(site) {
 			if n.listed.Load() && n.serves() {
-				fmt.Fprintf(&b, "%s- {name: %s, address: %q, shard: %v}\n", indent, n.name, n.ip+port, n.shard)
+				fmt.Fprintf(&b, "%s- {name: %s, address: %q, shard: %v}\n", indent, n.listedAs(), n.ip+port, n.shard)
 			} else if n.listed.Load() {
-				fmt.Fprintf(&b, "%s- {name: %s, address: %q}\n", indent, n.name, n.ip+port)
+				fmt.Fprintf(&b, "%s- {name: %s, address: %q}\n", indent, n.listedAs(), n.ip+port)
 			}
 		}
 	}
@@ -320,12 +322,12 @@ func (r *run) start(nodes ...*node) {
 		if r.layout.earlier && !n.upgraded.Load() {
 			program = cmp.Or(earlier, program)
 		}
-		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.name, "--data", r.folder(n)}
+		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.listedAs(), "--data", r.folder(n)}
 		if n.role == "host" {
 			args = append(args, "--region", sites[n.site], "--shard", n.shard.String(), "--listen", n.ip+port,
 				"--relay", strings.Join(addresses(r.find(n.site, "relay")), ","), "--tls", r.path("certs", "host", sites[n.site]))
 		} else {
-			args = append(args, "--config", r.path(n.name+".yaml"), "--tls", r.path("certs", n.role, n.name))
+			args = append(args, "--config", r.path(n.name+".yaml"), "--tls", r.path("certs", n.role, n.listedAs()))
 		}
 		log := get(os.OpenFile(filepath.Join(r.out, n.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 		fmt.Fprintf(log, "--- started at %s\n", seconds(r.now()))

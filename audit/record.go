@@ -16,10 +16,12 @@ const never = moment(1 << 62)
 
 // A Record is all that the checkers know. Rows are numbered across the tables.
 type Record struct {
-	Bound  time.Duration
-	Tables []Table
-	Rows   []Row
-	Hosts  []Host // Hosts[origin] stands for the origin's Read.
+	Bound time.Duration
+	// BoundSince is when the bound came into force, if it was off before.
+	BoundSince moment
+	Tables     []Table
+	Rows       []Row
+	Hosts      []Host // Hosts[origin] stands for the origin's Read.
 
 	Batches []*Batch
 	Opens   []Open

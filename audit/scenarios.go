@@ -146,6 +146,11 @@ var scenarios = []scenario{
 	}},
 	{name: "odd-weights", about: "all kinds of fault, while weights and importances jump between zero, the least and the greatest", layout: with(either, small, shortBound, oddWeights), play: chaos},
 	{name: "late-resends", about: "a leader is paused while a long route loses its packets, and its kernel resends them once its share has moved", layout: with(direct, small, threeOrigins, longBound, oneFullLink), play: lateResends},
+	{name: "mixed-folders", about: "nodes come back on files of two moments, or lose their folders as they run", layout: with(either, small, threeOrigins), play: mixedFolders},
+	{name: "no-descriptors", about: "running nodes can open no file or connection for a while, among restarts and resets", layout: with(either, small, shortBound, threeOrigins), play: noDescriptors},
+	{name: "moving-relays", about: "relays move to other addresses under their names; the old processes run on, and hosts restart", layout: with(either, small, longBound, twoServingRelays), play: moveRelays},
+	{name: "reshard-in-chaos", about: "a region goes to another number of shards, while its nodes come back on bad folders", layout: with(direct, small, longBound), play: reshardInChaos},
+	{name: "lower-bound", about: "a bound that was off is made short; folders from before come back in parts that are cut off for longer", layout: with(either, small, shortBound, noBound), play: lowerBound},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
