@@ -289,8 +289,8 @@ func (v *verdict) checkPaces() {
 // If that goes for all the rows that it lacked, the lookup need not have failed.
 func (v *verdict) checkFailover() {
 	const before, after, gap = 8 * time.Second, time.Second, 1500 * time.Millisecond
-	answered := make([][partitions][]moment, len(v.Hosts))
-	refused := make([][partitions][]moment, len(v.Hosts))
+	answered := make([][mostPartitions][]moment, len(v.Hosts))
+	refused := make([][mostPartitions][]moment, len(v.Hosts))
 	swept := make([][]moment, len(v.Hosts)) // For any table and partition.
 	for _, a := range v.Answers {
 		if a.Kind == sweep {
@@ -301,7 +301,7 @@ func (v *verdict) checkFailover() {
 		}
 	}
 	for _, r := range v.Refusals {
-		for p := range partitions {
+		for p := range mostPartitions {
 			if p == r.Partition || !r.NotReady {
 				refused[r.Host][p] = append(refused[r.Host][p], r.Sent)
 			}

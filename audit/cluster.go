@@ -21,9 +21,12 @@ import (
 )
 
 const (
-	partitions = 12
-	port       = ":7400"
+	mostPartitions = 64
+	port           = ":7400"
 )
+
+// partitions is set once, before the one scenario that a process plays.
+var partitions = 12
 
 // A layout is the shape of a cluster as it begins.
 type layout struct {
@@ -36,6 +39,7 @@ type layout struct {
 	ring            bool // In a mesh, a region has links only to its two neighbours.
 	origins         int
 	groups          int
+	partitions      int // Zero for the usual number.
 	budget          int // Bits a second on each link.
 	egress          int
 	lopsided        bool // The links back to the origin have a twelfth of the budget.
@@ -47,6 +51,7 @@ type layout struct {
 	feeds           string // Its other fields.
 	disks           bool   // Each node has an ext4 of its own, and can lose power.
 	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
+	careless        bool   // A further writer gives no stamps, and sends malformed batches.
 	ballast         int    // The rows of a further table. See ballast.go.
 	sparse          int    // Further tables of a few rows, which begin empty and in no file. See sparse.go.
 	odd             bool   // Some weights and importances are extreme.
@@ -68,8 +73,8 @@ func (l *layout) change(list string) {
 		name, text, _ := strings.Cut(item, "=")
 		value := get(strconv.Atoi(text))
 		numbers := map[string]*int{"regions": &l.regions, "shards": &l.shards, "hosts": &l.hosts, "hostShards": &l.hostShards, "relays": &l.relays,
-			"origins": &l.origins, "groups": &l.groups, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
-		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "boundOff": &l.boundOff}
+			"origins": &l.origins, "groups": &l.groups, "partitions": &l.partitions, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
+		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "careless": &l.careless, "boundOff": &l.boundOff}
 		times := map[string]*time.Duration{"target": &l.target, "bound": &l.bound}
 		switch {
 		case numbers[name] != nil:

@@ -53,7 +53,7 @@ func (t table) partition(id uint64) int {
 	x := id ^ (xxh3.HashString(t.name)<<20 | uint64(format)<<16 | uint64(t.dimension))
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return int((x ^ x>>31) % partitions)
+	return int((x ^ x>>31) % uint64(partitions))
 }
 
 // The model is the trainers' true weights.
@@ -63,7 +63,7 @@ type model struct {
 	odd    bool // See layout.odd.
 	rows   []Row
 	byID   []map[uint64]int32 // For each table.
-	cells  [][partitions][]int32
+	cells  [][mostPartitions][]int32
 	listed atomic.Int32 // So many of the tables are in the files.
 
 	mu      sync.Mutex
@@ -86,7 +86,7 @@ func newModel(random *rand.Rand, ballast bool, sparse int) *model {
 	}
 	m.listed.Store(int32(len(m.tables)))
 	m.tables = append(m.tables, sparseTables(sparse)...)
-	m.cells = make([][partitions][]int32, len(m.tables))
+	m.cells = make([][mostPartitions][]int32, len(m.tables))
 	for index := range m.tables {
 		t := &m.tables[index]
 		t.first = len(m.rows)

@@ -64,6 +64,7 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.random = r.stream(s.name)
 	r.layout = s.layout(r.random)
 	r.layout.change(changes)
+	partitions = cmp.Or(r.layout.partitions, partitions)
 	r.model = newModel(r.random, r.layout.ballast > 0, r.layout.sparse)
 	r.model.layer, r.model.odd = r.layout.layer, r.layout.odd
 	r.timeline = get(os.Create(filepath.Join(out, "timeline.txt")))

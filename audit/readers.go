@@ -117,7 +117,7 @@ func split(values []byte, lengths []uint32, count int) (each [][]byte) {
 // and most often just after a start, so that it gets the first answers that the host gives.
 func (r *run) sweepHost(n *node) {
 	var l line
-	var due [partitions]time.Time
+	var due [mostPartitions]time.Time
 	var lastProbe, lastLog time.Time
 	ask := func(table, p int) (err error) {
 		rows := r.model.cells[table][p]
@@ -153,7 +153,7 @@ func (r *run) sweepHost(n *node) {
 		if !l.connect(r, n, "reader", "host") {
 			refusal := Refusal{Host: n.host, Sent: r.now()}
 			r.update(func(record *Record) { record.Refusals = append(record.Refusals, refusal) })
-			due = [partitions]time.Time{}
+			due = [mostPartitions]time.Time{}
 			continue
 		}
 		for _, p := range n.shard.partitions() {

@@ -151,6 +151,10 @@ var scenarios = []scenario{
 	{name: "moving-relays", about: "relays move to other addresses under their names; the old processes run on, and hosts restart", layout: with(either, small, longBound, twoServingRelays), play: moveRelays},
 	{name: "reshard-in-chaos", about: "a region goes to another number of shards, while its nodes come back on bad folders", layout: with(direct, small, longBound), play: reshardInChaos},
 	{name: "lower-bound", about: "a bound that was off is made short; folders from before come back in parts that are cut off for longer", layout: with(either, small, shortBound, noBound), play: lowerBound},
+	{name: "odd-shapes", about: "all kinds of fault, with from 3 to 61 partitions that divide evenly among neither groups nor shards", layout: oddShape, play: chaos},
+	{name: "unstamped", about: "publishes without a stamp, and malformed ones, while origin nodes lose each other's answers", layout: with(direct, small, careless), play: func(r *run) {
+		r.chaos(length*3/4, 1, []mischief{breakConnections("origin"), isolate("origin")}, []mischief{restart("origin"), sicken("origin"), loseAcknowledgements})
+	}},
 	{name: "planted", about: "no fault and no failed call; then false entries are planted in the record, which the checkers must catch", layout: with(direct, small, tightBound), play: control, plant: true},
 }
 
@@ -197,6 +201,12 @@ func fourRegions(random *rand.Rand) layout {
 	return l
 }
 
+func oddShape(random *rand.Rand) layout {
+	l := with(either, disks)(random)
+	l.partitions, l.groups = pick(random, []int{3, 5, 7, 61}), 2+random.IntN(2)
+	return l
+}
+
 func either(random *rand.Rand) layout {
 	return pick(random, []func(*rand.Rand) layout{direct, mesh})(random)
 }
@@ -215,6 +225,7 @@ func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000
 func threeOrigins(l *layout)     { l.origins = 3 }
 func fiveOrigins(l *layout)      { l.origins = 5 }
 func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
+func careless(l *layout)         { l.careless = true }
 func oddWeights(l *layout)       { l.odd = true }
 func heavy(l *layout)            { l.load = 170 }
 func spare(l *layout)            { l.budget *= 4 }

@@ -26,6 +26,9 @@ func (r *run) startWriters() {
 	writers.Go(func() { r.train(ctx, "replaced", 10, 40) })
 	writers.Go(func() { r.train(ctx, "lasting", 3600, 3600) })
 	writers.Go(func() { r.trainByHand(ctx, "by-hand") })
+	if r.layout.careless {
+		writers.Go(func() { r.trainCarelessly(ctx) })
+	}
 	if r.python != nil {
 		writers.Go(func() { r.trainInPython(ctx, "python") })
 	}
@@ -277,6 +280,56 @@ func (r *run) trainByHand(ctx context.Context, writer string) {
 			}
 		}
 		replaced = current
+	}
+}
+
+// trainCarelessly sends publishes without a stamp to any origin node, each once, so none may land twice.
+// One in five is malformed in its last row. Those are left out of the record, so no row of them may ever be seen.
+func (r *run) trainCarelessly(ctx context.Context) {
+	random := r.stream("careless")
+	var nodes []freshetv1.PublishServiceClient
+	for _, n := range r.origins() {
+		conn := r.dial(n, "trainer", "origin")
+		defer conn.Close()
+		nodes = append(nodes, freshetv1.NewPublishServiceClient(conn))
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for count := 0; sleep(ctx, 30*time.Millisecond); count++ {
+		t, drawn := r.model.tables[exactTable], r.model.draw(random, exactTable, 2+random.IntN(20))
+		if len(drawn) < 2 {
+			continue
+		}
+		c := change{exactTable, drawn[1:], drawn[:1]}
+		rows := &freshetv1.Rows{Table: t.name, Ids: r.model.ids(c.writes), Deletes: r.model.ids(c.deletes)}
+		for i, row := range c.writes {
+			rows.Values = client.Grid{}.Encode(rows.Values, t.encoding(), rows.Ids[i], r.model.train(random, row))
+		}
+		var b *Batch
+		switch random.IntN(15) {
+		case 0:
+			rows.Values = rows.Values[:len(rows.Values)-1]
+		case 1:
+			rows.Deletes = append(rows.Deletes, rows.Ids[len(rows.Ids)-1])
+		case 2: // Every float in the row, and an int8 row's scale, is a NaN.
+			for i := len(rows.Values) - len(rows.Values)/len(rows.Ids); i < len(rows.Values); i++ {
+				rows.Values[i] = 0xff
+			}
+		default:
+			b = &Batch{Writer: fmt.Sprint("unstamped ", count, " at ", r.now()), Impatient: true}
+			r.note(b, c, rows.Values)
+		}
+		node, patience := pick(random, nodes), pick(random, []time.Duration{3, 1000, 10000})*time.Millisecond
+		calls.Go(func() {
+			call, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			response, err := node.Publish(call, &freshetv1.PublishRequest{Rows: rows})
+			if b != nil {
+				r.finish(b, response.GetVersions(), err)
+			} else if err == nil {
+				r.await("a malformed publish is refused", "P15", 0, func() string { return "it was acknowledged" })
+			}
+		})
 	}
 }
 
