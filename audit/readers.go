@@ -299,6 +299,8 @@ func (r *run) rank(ctx context.Context, site int, lookUp func(table int, rows []
 type denials struct {
 	mu   sync.Mutex
 	list []Denial
+	// answerers are the addresses that did answer.
+	answerers []string
 }
 
 type denialsKey struct{}
@@ -310,11 +312,15 @@ func (d *denials) all() []Denial {
 }
 
 // overhear notes a host's refusal as it arrives, so that the record need not take the Reader's word for it.
-func overhear(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+func (r *run) overhear(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	err := invoke(ctx, method, request, reply, conn, options...)
 	if heard, ok := ctx.Value(denialsKey{}).(*denials); ok {
-		if refusal := notReady(err); refusal != nil {
-			denial := Denial{Host: refusal.Host}
+		if err == nil {
+			heard.mu.Lock()
+			defer heard.mu.Unlock()
+			heard.answerers = append(heard.answerers, conn.Target())
+		} else if refusal := notReady(err); refusal != nil {
+			denial := Denial{Host: r.whichOf(refusal.Host, conn.Target())}
 			for p := range partitions {
 				if !slices.Contains(refusal.ReadyPartitions, uint32(p)) || p == int(refusal.Partition) {
 					denial.Partitions = append(denial.Partitions, p)
@@ -328,9 +334,27 @@ func overhear(ctx context.Context, method string, request, reply any, conn *grpc
 	return err
 }
 
+// whichOf returns the audit's name for the host that gave a name, from one of some addresses.
+// A relay that has moved is two hosts under one name. If both are among the addresses, it returns "".
+func (r *run) whichOf(name string, targets ...string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	namesakes := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.listedAs() != name })
+	if len(namesakes) < 2 {
+		return name
+	}
+	namesakes = slices.DeleteFunc(namesakes, func(n *node) bool {
+		return !slices.ContainsFunc(targets, func(target string) bool { return strings.HasSuffix(target, n.ip+port) })
+	})
+	if len(namesakes) != 1 {
+		return ""
+	}
+	return namesakes[0].name
+}
+
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
 func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
-	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(overhear)))
+	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(r.overhear)))
 	return func(table int, rows []int32) {
 		var heard denials
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), patience)
@@ -354,9 +378,17 @@ func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int,
 			}
 			byHost[result.Hosts[i]] = append(byHost[result.Hosts[i]], s)
 		}
+		heard.mu.Lock()
+		answerers := slices.Clone(heard.answerers)
+		heard.mu.Unlock()
+		byProcess := map[string][]Seen{}
+		for name, seen := range byHost {
+			byProcess[r.whichOf(name, answerers...)] = seen
+		}
+		delete(byProcess, "")
 		r.update(func(record *Record) {
 			record.Lookups++
-			for name, seen := range byHost {
+			for name, seen := range byProcess {
 				host := slices.IndexFunc(record.Hosts, func(h Host) bool { return h.Name == name })
 				record.Answers = append(record.Answers, Answer{Kind: lookup, Host: host, Table: table, Sent: sent, Got: got, Rows: seen})
 			}
