@@ -289,7 +289,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [No dense layer over 1 MiB could be rescued](bug-large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](bug-larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](bug-last-changes-left-out.md)
-- [A paused sender's kernel resends after its share has moved](bug-late-resends.md) (open)
+- [A paused sender's kernel resends after its share has moved](bug-late-resends.md)
 - [A late salvage can undo what was published after an override, or leave lost rows out](bug-late-salvage.md) (open)
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)

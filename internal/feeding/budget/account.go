@@ -44,6 +44,11 @@ type account struct {
 	next   float64 // the rate from nextAt on; next >= rate
 	nextAt time.Duration
 
+	own           float64 // the part of next that no lease moves between nodes
+	formerHolders int     // as in Share
+	gains         []gain  // at least those of the last Window
+	inFlight      float64 // wire bytes that were given a turn and are not known to have arrived
+
 	history [steps]entry // a ring, indexed by step
 	balance float64      // earned less spent, over all of history
 	atRisk  float64      // bytes that may still reach the wire without another turn
@@ -65,17 +70,18 @@ func (a *account) step() int64 { return int64(a.now / Step) }
 func (a *account) advance(now time.Duration) {
 	a.now = max(a.now, now-Window-2*Step) // older steps would be forgotten anyway
 	for a.now < now {
-		if a.now >= a.nextAt {
-			a.rate = a.next
+		if a.now >= a.nextAt && a.next > a.rate {
+			a.raise()
 		}
 		boundary := time.Duration(a.step()+1) * Step
 		until := min(now, boundary)
-		earned := a.rate * (until - a.now).Seconds()
+		earning := a.earning()
+		earned := earning * (until - a.now).Seconds()
 		a.entry(a.step()).earned += earned
 		a.balance += earned
 		unanswered := min(a.unanswered*(until-a.now).Seconds(), earned*mostUnanswered)
 		a.spend(unanswered)
-		a.pace = min(a.pace+earned*(1+catchUp)-unanswered, a.rate*burst.Seconds())
+		a.pace = min(a.pace+earned*(1+catchUp)-unanswered, earning*burst.Seconds())
 		if a.rate > 0 {
 			// Bytes count for one Window, however many they were. A larger debt would shut the link for longer.
 			a.pace = max(a.pace, -a.rate*Window.Seconds())
@@ -100,12 +106,15 @@ func (a *account) recount() {
 	}
 }
 
-// setRate lowers the rate at once, or raises it after the settling time.
-func (a *account) setRate(rate float64) {
+// setRate lowers the rate at once, or raises it after the settling time. Of that rate, own needs no lease.
+func (a *account) setRate(rate, own float64) {
 	if rate > a.next {
 		a.nextAt = a.now + settle
 	}
-	a.next = rate
+	a.next, a.own = rate, own
+	if rate <= own {
+		a.gains = nil // whatever comes back is a new gain, with gaps of its own
+	}
 	if rate >= a.rate {
 		return
 	}

@@ -42,6 +42,7 @@ type Flow struct {
 	turn      float64 // wire bytes of the turn in progress
 	committed float64 // charged to the pace but not yet on the wire
 	atRisk    float64 // this flow's part of its accounts' atRisk
+	inFlight  float64 // and of their inFlight
 }
 
 // Turn is leave to write.
@@ -122,14 +123,16 @@ func (f *Flow) limits() []*limit {
 func (f *Flow) book(sent float64) {
 	committed := f.turn + f.meter.queued()
 	atRisk := committed + f.meter.unasked()
+	inFlight := committed + f.meter.onWire(f.meter.last.Unacked)
 	charge := sent + committed - f.committed
 	for _, l := range f.limits() {
 		l.spend(sent)
 		l.bytes += int64(sent)
 		l.pace -= charge
 		l.atRisk += atRisk - f.atRisk
+		l.inFlight += inFlight - f.inFlight
 	}
-	f.committed, f.atRisk = committed, atRisk
+	f.committed, f.atRisk, f.inFlight = committed, atRisk, inFlight
 	f.served.decay(f.gate.now)
 	f.served.amount += sent
 }
@@ -146,14 +149,18 @@ func (f *Flow) rank() float64 {
 // rate is the tighter of the flow's accounts.
 func (f *Flow) rate() float64 {
 	if f.gate.egress == nil {
-		return f.link.rate
+		return f.link.earning()
 	}
-	return min(f.link.rate, f.gate.egress.rate)
+	return min(f.link.earning(), f.gate.egress.earning())
 }
 
 // nextTurn sizes a turn at about a Step of the link's time, and gives its cost on the wire.
 func (f *Flow) nextTurn() (Turn, float64) {
-	bytes := max(int(f.rate()*Step.Seconds()), min(minTurn, f.roundTurn()))
+	return f.turnOf(max(int(f.rate()*Step.Seconds()), min(minTurn, f.roundTurn())))
+}
+
+// turnOf returns a turn of at most so many bytes, and its cost on the wire.
+func (f *Flow) turnOf(bytes int) (Turn, float64) {
 	unit := min(f.meter.segment(), bytes)
 	bytes -= bytes % unit
 	return Turn{Bytes: bytes, Unit: unit}, f.meter.onWire(bytes)
@@ -177,9 +184,9 @@ func (f *Flow) fairRate() float64 {
 			onLink += other.weight
 		}
 	}
-	rate := spareRate(f.link.rate, f.link.flows) * float64(own) / float64(onLink)
+	rate := spareRate(f.link.earning(), f.link.flows) * float64(own) / float64(onLink)
 	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, spareRate(egress.rate, len(f.gate.flows))*float64(own)/float64(all))
+		rate = min(rate, spareRate(egress.earning(), len(f.gate.flows))*float64(own)/float64(all))
 	}
 	return rate
 }

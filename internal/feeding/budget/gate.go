@@ -4,6 +4,7 @@
 // budget, summed over all nodes of the sending site. Nodes do not tell each other
 // what they have sent. Each holds itself to the [Share] that it is given, and waits
 // before it uses a share that it has just gained, as it also does after a start.
+// It also leaves room for what the kernel of the share's last holder may still send.
 //
 // Bytes are charged from TCP's own [Counters], so headers, retransmissions and
 // acknowledgements count. A [Flow] writes only in turns that the [Gate] deals.
@@ -83,6 +84,7 @@ func (g *Gate) setEgress(budget float64) {
 		g.egress = g.newLimit()
 		for _, flow := range g.flows {
 			g.egress.atRisk += flow.atRisk
+			g.egress.inFlight += flow.inFlight
 		}
 	}
 	g.egress.setBudget(budget)
@@ -90,7 +92,7 @@ func (g *Gate) setEgress(budget float64) {
 
 func (l *limit) setBudget(budget float64) {
 	if budget < l.budget {
-		l.setRate(0) // start afresh: what was earned at the old rate must not be spent
+		l.setRate(0, 0) // start afresh: what was earned at the old rate must not be spent
 	}
 	l.budget, l.inForce = budget, max(l.inForce, budget)
 }
@@ -106,11 +108,14 @@ func (g *Gate) SetShare(now time.Duration, share Share) {
 }
 
 func (g *Gate) applyShare() {
+	own := Share{Senders: g.share.Senders, Kept: g.share.Kept}
 	for site, link := range g.links {
-		link.setRate(g.share.On(site).of(link.budget))
+		link.formerHolders = g.share.formerHolders()
+		link.setRate(g.share.On(site).of(link.budget), own.of(link.budget))
 	}
 	if g.egress != nil {
-		g.egress.setRate(g.share.of(g.egress.budget))
+		g.egress.formerHolders = g.share.formerHolders()
+		g.egress.setRate(g.share.of(g.egress.budget), own.of(g.egress.budget))
 	}
 }
 
@@ -167,8 +172,8 @@ func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
 	}
 	slices.SortStableFunc(waiting, func(a, b *Flow) int { return cmp.Compare(a.rank(), b.rank()) })
 	for _, flow := range waiting {
-		turn, cost := flow.nextTurn()
-		if flow.stalled(cost) || !flow.link.allows(cost) {
+		turn, cost, mayFly := flow.flightTurn()
+		if !mayFly || flow.stalled(cost) || !flow.link.allows(cost) {
 			continue
 		}
 		if g.egress != nil && !g.egress.allows(cost) {

@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestNoWindowExceedsABudget(t *testing.T) {
@@ -65,9 +64,6 @@ func TestASuccessorLeavesRoomForANodeThatRanAhead(t *testing.T) {
 
 // The times are those of the audit's scenario late-resends.
 func TestASuccessorLeavesRoomForWhatAPausedNodesKernelResends(t *testing.T) {
-	if knownbug.StillFails(t, "the link carried 1\\.0") {
-		return
-	}
 	s := newSite(2, map[string]float64{"eu": 17 * mbit}, 0)
 	lost := s.connect(0, "eu", 1)
 	s.connect(1, "eu", 1)

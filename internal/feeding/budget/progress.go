@@ -71,8 +71,9 @@ func (f *Flow) noteProgress(counters Counters) {
 	watch.Resent += counters.Resent - before.Resent
 
 	_, cost := f.nextTurn()
-	stalled := f.stalled(cost) || now-min(watch.ackedAt, watch.heardAt) > quietLimit
-	if f.waiting && !f.stalled(cost) && now-watch.ackedAt <= quietLimit {
+	blocked := f.stalled(cost) || f.inFlight > float64(f.lifeline()) && !f.mayFly()
+	stalled := blocked || now-min(watch.ackedAt, watch.heardAt) > quietLimit
+	if f.waiting && !blocked && now-watch.ackedAt <= quietLimit {
 		watch.held += elapsed
 	}
 	if stalled {

@@ -29,11 +29,22 @@ type Share struct {
 	Fraction float64
 	// Until is when the Fraction lapses, unless the share is set again.
 	Until time.Duration
+	// FormerHolders is how many other nodes may have held any one part of the Fraction in the last [Window].
+	// It is taken to be at least one, unless SoleHolder says that there is known to have been none.
+	FormerHolders int
+	SoleHolder    bool
 	// Kept is a further fraction, which never lapses.
 	Kept float64
 	// Subleased is added to the Fraction on the link to each site, and lapses with it. It is negative where
 	// the node has granted some of its Fraction to another. A site that has an egress budget must not use it.
 	Subleased map[string]float64
+}
+
+func (s Share) formerHolders() int {
+	if s.SoleHolder {
+		return 0
+	}
+	return max(s.FormerHolders, 1)
 }
 
 // On returns the share of the link to one site.

@@ -21,6 +21,8 @@ type site struct {
 	nodes   []*node
 	stalled bool                 // TCP takes nothing, as when BBR measures the round trip
 	holder  [groups]int          // the node that has each group's lease
+	former  int                  // how many nodes have held a group just before its holder
+	sole    bool                 // none has
 	wire    map[string][]float64 // each step's bytes by link; under "", on all links
 }
 
@@ -100,7 +102,7 @@ func (s *site) run(span time.Duration) {
 
 // shareOf gives leases that last just until the next step.
 func (s *site) shareOf(i int) budget.Share {
-	share := budget.Share{Senders: len(s.nodes), Until: s.now + budget.Step + 1}
+	share := budget.Share{Senders: len(s.nodes), Until: s.now + budget.Step + 1, FormerHolders: s.former, SoleHolder: s.sole}
 	for _, holder := range s.holder {
 		if holder == i {
 			share.Fraction += 1.0 / groups

@@ -62,9 +62,9 @@ func (g *Gate) SetReverseBudgets(bySite map[string]float64) {
 
 // roundTurn is the largest turn that lets all flows under the same budgets have one within a round.
 func (f *Flow) roundTurn() int {
-	rate := f.link.rate / float64(f.link.flows)
+	rate := f.link.earning() / float64(f.link.flows)
 	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, egress.rate/float64(len(f.gate.flows)))
+		rate = min(rate, egress.earning()/float64(len(f.gate.flows)))
 	}
 	if f.isStarved() { // acknowledgements are taking much of the rate
 		rate /= 2

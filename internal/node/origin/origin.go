@@ -281,11 +281,13 @@ func (o *origin) tick(ctx context.Context) error {
 	for range clock.Ticks(ctx, group.TickEvery) {
 		var leased []int
 		var until time.Duration
+		var formerLeaders int
 		var err error
 		o.groups.do(func(node *group.Node, now time.Duration) {
 			node.Tick(now)
 			o.checkup.tick(now, node)
 			leased, until = node.Leases(now)
+			formerLeaders = node.FormerLeaders(now)
 			if slices.Contains(leased, 0) {
 				o.replica.Witness.VoteUntil(now, until)
 			}
@@ -294,6 +296,7 @@ func (o *origin) tick(ctx context.Context) error {
 		})
 		o.exchange.SetShare(link.Share{
 			Senders: o.replica.Senders.Count(), Fraction: float64(len(leased)) / float64(o.shape.Groups), Until: until,
+			FormerHolders: formerLeaders, SoleHolder: formerLeaders == 0,
 		})
 		if err != nil {
 			return fmt.Errorf("%w; nothing was acknowledged that is not on two disks: mend or free this one, and start the node again", err)

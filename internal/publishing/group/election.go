@@ -34,6 +34,7 @@ type election struct {
 	leaderlessTerms int
 	// mayStepDownAt spaces out the times that an unfit leader leaves the others to elect a new one.
 	mayStepDownAt time.Duration
+	succession    succession
 }
 
 // leadership is the time for which a member leads in one term.
@@ -118,6 +119,7 @@ func (m *member) observe(now time.Duration) {
 		m.changedAt = now
 		m.postpone(now)
 	}
+	m.succession.note(now, m.hard.Term)
 	m.leader = status.Lead
 	leading := status.RaftState == raft.StateLeader
 	if m.leadership != nil && (!leading || m.leadership.term != m.hard.Term) {
