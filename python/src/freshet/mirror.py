@@ -429,7 +429,18 @@ class Mirror:
                 if weights >= _LOAD:
                     whole &= self._publish(load, flushing)
                     load, weights = [], 0
-        return (not load or self._publish(load, flushing)) and whole and self._adopt()
+        done = (not load or self._publish(load, flushing)) and whole and self._adopt()
+        return done and (not flushing or self._confirm())
+
+    def _confirm(self) -> bool:
+        """Reports whether the origin has answered. What it acknowledged counts only if no fence has come since."""
+        try:
+            if self._tables:
+                self._publisher._confirm(self._tables[0].table, self._closed)
+        except TimeoutError as error:
+            _log.warning("the origin will be asked again whether it still has what was published: %s", error)
+            return False
+        return True
 
     def _adopt(self) -> bool:
         """Reports whether that is done. A tower that never changes would otherwise stay unloadable."""

@@ -25,7 +25,7 @@ from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.owner import Owner
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, ReadRequest, ReadResponse, Stamp
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, ReadRequest, ReadResponse, Rows, Stamp
 
 _READ_TIMEOUT = 5.0
 _READ_PAUSE = 0.05
@@ -195,6 +195,19 @@ class Publisher:
         except grpc.RpcError as error:
             raise FreshetError(f"the origin refused: {explain(error)}") from None
         raise FreshetError("the publisher or its mirror is closed")
+
+    def _confirm(self, table: Table, withdrawn: threading.Event) -> None:
+        """Raises FencedError if any group has fenced this publisher, as one does whose override may have lost its rows.
+
+        It publishes no rows, but takes a sequence. A request without one would open the writer where it is not known.
+        """
+        deadline, answers = self._deadline(), []
+        for group, lane in enumerate(self._lanes):
+            request = PublishToGroupRequest(group=group, stamp=self._stamp, rows=Rows(table=table.name))
+            lane.push(part := Part(request, 0, deadline, withdrawn))
+            answers.append(part.answer)
+        for answer in answers:
+            _wait(answer, deadline)
 
     def _open_another(self, writer: str) -> "Publisher":
         """Its timeout is never None, since closing this publisher does not end its calls."""
