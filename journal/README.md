@@ -236,6 +236,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
 - [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
 - [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
+- [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
 - [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
 - [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
 - [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
