@@ -17,11 +17,31 @@ Each move began the comparisons again, across the link and inside the region, wh
 At first that held whatever its CPU, and a tester showed a total cut that was found after 164 s, where it had taken 1 s: `TestARelayThatIsCutOffAndHasCPUToSpareLosesItsTenure`.
 To let no total cut wait would bring the turns back, since late echoes look like one: `TestRelaysThatLookCutOffInTurnForLackOfCPUGetLongerEachTime`.
 
+## A second fix, for relays that stall
+
+`bulk-delete --seed 964056` itself, on two full cores, failed again with `hang`. Its relays were again found sick by turns, mostly on other evidence: their echoes were over 2 s late, while the idle sibling took padding well.
+
+A relay now always tells its senders whether it is ready. If both relays are short of CPU, and the witness has not been ready since before the symptoms began, a stall or a cut
+[must last](../internal/feeding/health/compare.go) as long as a trial: 10 minutes at the default target. The test is `TestARegionThatCatchesUpOnBusyCoresGetsLongerBeforeAVerdict`.
+
+These are single runs of that seed on two cores. Each of three origin nodes gives its own verdicts, and the refusals include about 30 s of the cut.
+
+| | verdicts | seconds for which the two regions' `Reader`s failed |
+|---|---|---|
+| before | 25 | 248, 152 |
+| tried: the doubling turns for stalls too | 24 | 268, 216 |
+| no verdicts at all, as a control | 0 | 97, 85 |
+| tried: none on a relay short of CPU while its sibling is not ready, which could keep a real fault for ever | 0 | 94, 81 |
+| the fix, without the condition on when the symptoms began | 0 | 102, 93 |
+| the fix | 3 | 124, 84 |
+
+Doubling probably failed because each sender counts only its own verdicts, and a relay gets its work back between them.
+
+**Cost.** On busy cores, a relay that really fails while its sibling is already not ready keeps the work for 10 minutes, where it was 2 for a stall and less for a cut.
+A relay of an earlier release that has no complaint counts as not ready. A relay sends a report whenever its readiness changes.
+
 ## What is left
 
-The same run with the fix had no second move for it to act on, but took as long: the cores were full.
-`bulk-delete --seed 964056` itself, on two full cores, failed again with `hang`. Its relays were again found sick by turns, mostly on other evidence: their echoes were over 2 s late, while the idle sibling took padding well.
-`TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime` shows that, and is expected to fail.
-
-The same rule should cover it, but was not extended. A relay tells its sender that it is ready only beside a complaint, so the judge cannot tell a region that already refuses from one whose relays really fall sick by turns.
-To try next: have a relay report that it is not ready, and send fewer digests ahead where echoes are late.
+Every run above still failed with `hang`, the control too: two cores do not get every relay ready within the audit's 2 minutes. The scenario is meant for four.
+Relays can still be found sick in turn if only the one with the work is short of CPU, if one is ready for a moment, or if a stall outlasts the longer wait.
+`TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime` shows turns that never end, and is expected to fail. To try next: send fewer digests ahead where echoes are late.

@@ -63,12 +63,20 @@ func (j *Judge) heldUpByOverload(now time.Duration, a, b *record) bool {
 	return a.slowdown().SharedWith(b.slowdown()) && now-max(a.lastUnsteady, b.lastUnsteady) < 2*j.firstBackoff()
 }
 
+// catchingUpOnBusyCores reports whether two relays are short of CPU, and the witness has not been ready since before the other's symptoms began.
+// The relay that has the work then stalls for long, and a move would begin its comparisons again. A fault that makes a region stale is not excused so.
+func catchingUpOnBusyCores(r, witness *record) bool {
+	return witness.lastReady < r.lastWell && r.slowdown().SharedWith(witness.slowdown())
+}
+
 func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }
 
 // mustLast returns for how long an accusation must stand before it is a verdict.
 func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.Duration {
 	witness := j.relays[evidence.Witness]
 	switch {
+	case evidence.Cause == CutFromRegion && catchingUpOnBusyCores(r, witness):
+		return j.trialLength()
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
 		// The witness may only have less to send. A budget can be more than any machine could fill.
 		return 6 * j.patience
@@ -127,6 +135,9 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		// A lack of CPU does not explain lost packets.
 		overloaded := r.slowdown().SharedWith(witness.slowdown()) && now-r.lastHeavyLoss > j.patience
 		if (congested || overloaded) && !r.starved.Lasts() {
+			continue
+		}
+		if overloaded && catchingUpOnBusyCores(r, witness) && !r.longStarved.Lasts() {
 			continue
 		}
 		own, other := r.connection.Reading, witness.connection.Reading

@@ -79,7 +79,10 @@ type record struct {
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
 	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
-	starved Symptom
+	// longStarved is the same, but must go on for as long as a trial.
+	starved, longStarved Symptom
+	// lastWell is when it last had no trace of failing or accused. lastReady is when it last said that it was ready.
+	lastWell, lastReady time.Duration
 	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
 	lastAiling, lastSound time.Duration
 	// lastLoss is when its connection last lost more than a stray packet.
@@ -148,6 +151,8 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 		carrying: NewSymptom(window),
 		accused:  NewSymptom(window),
 
+		longStarved: NewSymptom(j.trialLength()),
+
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
 		betweenFailedComparisons: Backoff{First: first, Longest: 2 * first},
@@ -190,6 +195,13 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 		r.failing.Observe(now, Absent)
 	}
 	r.starved.Observe(now, starvation(connection, r.starved.Level()))
+	r.longStarved.Observe(now, starvation(connection, r.longStarved.Level()))
+	if r.failing.Level() == 0 && r.accused.Level() == 0 {
+		r.lastWell = now
+	}
+	if connection != nil && connection.Report.Ready {
+		r.lastReady = now
+	}
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {
 		r.lastAiling = now
 	}

@@ -13,7 +13,7 @@ type Report struct {
 	Siblings []string
 	// Complaints has an entry for each relay of the node's region with which something is wrong.
 	Complaints []Complaint
-	// Ready says that a relay could answer lookups. It is set only beside a complaint.
+	// Ready says that a relay could answer lookups. An earlier release sets it only beside a complaint.
 	Ready bool
 	// Trouble is what a relay has found wrong with itself.
 	Trouble Cause

@@ -109,3 +109,27 @@ func TestRelaysThatLookCutOffInTurnForLackOfCPUGetLongerEachTime(t *testing.T) {
 		t.Errorf("work that takes %v has been begun %d times, and has not ended", takes, c.changes)
 	}
 }
+
+func TestARegionThatCatchesUpOnBusyCoresGetsLongerBeforeAVerdict(t *testing.T) {
+	symptoms := map[string]func(relay, sibling *Peer){
+		"cut off": cutOff,
+		"stalled": func(relay, _ *Peer) { relay.Reading = stalled },
+	}
+	for name, show := range symptoms {
+		for _, staleBefore := range []bool{true, false} {
+			c := newCourt(t)
+			c.a.Report.Process.Slowdown, c.b.Report.Process.Slowdown = 2, 2
+			c.a.Report.Ready, c.b.Report.Ready = !staleBefore, !staleBefore
+			c.run(target)
+			show(&c.a, &c.b)
+			c.run(2 * tick)
+			c.a.Report.Ready, c.b.Report.Ready = false, false
+			c.run(target / 4)
+			if waits := len(c.sick()) == 0; waits != staleBefore {
+				t.Errorf("%s: that the region was stale before is %v, and the verdicts are %v", name, staleBefore, c.judge.Verdicts())
+			}
+			c.run(target)
+			c.expect(1, "a")
+		}
+	}
+}

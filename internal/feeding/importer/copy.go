@@ -131,6 +131,7 @@ func (c *relayCopy) HandleDisconnect(*replica.Peer) {}
 
 func (c *relayCopy) Describe(now time.Duration, status *replica.CopyStatus) {
 	c.Copy.Describe(now, status)
+	status.MayImport = true
 	if c.accepted {
 		status.ImportsFrom = c.route.Current()
 	}

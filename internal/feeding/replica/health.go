@@ -185,7 +185,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays), Process: process}
 	report.SendsWell = health.SendsWell(all.remoteRelays, all.localRelays)
 	report.Complaints = h.neighbourhood.Complaints(now, self, all.hosts)
-	report.Ready = len(report.Complaints) > 0 && n.isReady(now)
+	report.Ready = n.isReady(now)
 	found := &findings{verdicts: h.judge.Verdicts(), stuck: h.neighbourhood.Stuck()}
 	found.notices = h.neighbourhood.Bypassed(self)
 	for _, verdict := range found.verdicts {
@@ -217,13 +217,14 @@ func (h *checkups) trouble(now time.Duration, remoteRelays []health.Peer) health
 	return health.Well
 }
 
+// isReady reports whether the node could import each of its partitions, and answer for it.
 func (n *Node) isReady(now time.Duration) bool {
 	for c := range n.Copies {
 		var status CopyStatus
 		c.RLock()
 		c.Policy.Describe(now, &status)
 		c.RUnlock()
-		if status.NotReady != nil {
+		if !status.MayImport || status.NotReady != nil {
 			return false
 		}
 	}

@@ -29,6 +29,8 @@ type CopyStatus struct {
 	Bytes, BaseBytes int64
 	// NotReady is why a relay's or host's copy would refuse, or nil.
 	NotReady error
+	// MayImport says that the copy is one that other sites may be asked to feed.
+	MayImport bool
 	// Leading: an origin's copy feeds the regions.
 	Leading bool
 	// ImportsFrom is the site from which a relay brings the partition in, or "".
