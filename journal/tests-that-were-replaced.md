@@ -300,6 +300,9 @@ Their surroundings are easier: they no longer have to pass beside other clusters
 With `member-follows-another-history` planted, `TestRestoresAndOverrides` failed on eight seeds, but had not ended after six minutes. A test that does not end is no catch.
 The mutant plants what it did, and now names `TestALogIsJudgedByTheIDsOfItsTerms`, which draws nothing and fails in six of its nine cases.
 
+**Checked** by a tester who did not write it, and caught when run again. No test has changed, and `TestRestoresAndOverrides` still runs.
+The catch is narrower: it shows that the judgement is tested, and no longer that a whole group's test would notice a wrong one.
+
 ## Two doubts that a late salvage no longer has
 
 `TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote` took the very steps of the test of [that bug](bug-late-salvage.md), and asserted its wrong outcome. It now loads an earlier release's image first, so that the group has really forgotten, and asserts what it did.
@@ -326,3 +329,32 @@ The function `is_listed` of `test_layouts.py` joins [the two rows](bug-old-ranke
 The function `rollBackDisks` no longer removes the folder's mark, since [a folder without one now counts as a copy](bug-backup-from-before-the-mark.md). It writes a valid one.
 
 **Checked**, by reading only, by a tester who did not write it. The origin starts in the same state as before, and no assertion has changed.
+
+## Twenty minutes for the simulations
+
+`make test-go` gives `internal/simulation` and `internal/publishing/precision` 20 minutes each, where Go's default gave them 10.
+
+**Checked**, by reading only, by a tester who did not write it. That limit is looser, but it is the runner's. The simulations' own limits are in simulated time, and they, the workloads and the seeds are the same.
+A test that hangs still fails. A change that doubled the simulations' use of CPU might now pass.
+
+## The audit's answers from a relay that has moved
+
+The new scenario `moving-relays` first failed `forward` and `scan`. It has two processes under one name, and the recorder put all that a `Reader` got from either down to the old one.
+`whichOf` now goes by the address that answered. If both answered during one lookup, that lookup's rows under their name are left out of the record.
+
+**Checked**, by reading only, by a tester who did not write it. The recorder was wrong: it charged one process with another's answers. Only this scenario has two nodes of one name, so all others record what they did.
+Here both processes are still swept at their own addresses, and held to every checker. Two things go unchecked.
+The rows that are left out are not counted, and escape `published` and `fresh` as well as `forward`. And nothing holds the two processes to one order, since [P73](../audit/promises.md) takes them for two hosts.
+
+## Other changes since b3ea31e7
+
+**Checked** up to 4bb8f5f5 by a tester who did not write them. Only the mutant was run.
+
+| what changed | verdict |
+|---|---|
+| The mutant `new-share-spent-at-once` names `TestLateBytesFitWheneverTheyCome`. | It plants the same bug, and fails 12 of that test's 16 cases. `TestASuccessorLeavesRoomForANodeThatRanAhead` is unchanged, but passes with the bug, now that a successor also [leaves room for late bytes](bug-late-resends.md). |
+| `TestRedeleteTakesADeleteThatWasMadeBetweenAnExportsPages` gives a call a new deadline after the test has paused it. | The test was wrong: its own pause used up the export's patience. The origin now has one minute, where the export gives two. The assertions are the same, and an export that ends early now fails the test at once. |
+| The audit's `fresh`, `deleted` and `late` skip answers from before `BoundSince`. | That is zero but in the new `lower-bound`, which begins with the bound off. There it is set only once all origin nodes have restarted and the cluster has recovered, so the time of the change itself is not checked. |
+| The audit's number of partitions is a variable. | It is still 12 in every older scenario, and their draws are the same. |
+| The tests of `budget` and `group` have new switches, and `catchUp`, `restoreAndAccept`, `dropTombstones` and `rescueFromExport` were split up. | The switches are off in older tests, which take the same steps. |
+| Four tests lost the mark of an open bug, and `TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten` has one more check. | Stricter. |
