@@ -13,6 +13,6 @@ The first now expects the first two nodes not to be ready, and has the region cu
 **Cost.** No publishes from the second node's restart until the third's.
 
 **What the simulation found.** A newer folder whose only extra entry was not yet known to be committed lost that entry (seeds 204 and 1162). Such a member is now set aside, if the leader knows that it had
-acknowledged more, or another node has seen its id with a later log (`TestAFolderThatIsNewerByOnePublishKeepsIt`). [One case is open](bug-newer-by-one-publish.md).
+acknowledged more, or another node has seen its id with a later log (`TestAFolderThatIsNewerByOnePublishKeepsIt`). [The last case](bug-newer-by-one-publish.md) was fixed later.
 
 **Found by** the review that made the list of known bugs.

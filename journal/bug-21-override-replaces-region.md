@@ -17,6 +17,6 @@ For a group with no leader the first run always refuses then, since the operator
 **Cost.** After an override that lost anything, every relay and host writes the affected partitions whole before it goes on, and needs the disk for that. One that cannot goes stale, and says why.
 The operator must delete the folders.
 
-**Left.** Importing a salvage brings back writes, but not deletes.
+Importing a salvage brings back writes, but not deletes. [`freshet redelete`](bug-lost-delete-is-not-made-again.md) was added for those.
 
 **Found by** the review that made the list of known bugs.

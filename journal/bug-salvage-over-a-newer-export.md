@@ -13,4 +13,5 @@ That wrote older values over 1,965 rows that had been waiting for the region, ad
 
 **Cost.** Each file of the export is in memory while it is merged. An export of an earlier release is refused, since it may be a salvage.
 
-**Left.** A row that was both written and deleted while its file was being exported comes back, if a region has only the write.
+**Left.** A row that was both written and deleted while its file was being exported came back, if a region had only the write.
+A file now [records the version of each page](bug-deletes-that-an-export-still-misses.md), so that is left only for an earlier release's export.
