@@ -11,6 +11,8 @@ all regions refused for about four minutes, nearly as long as the writers ran. T
 2. A small layer that changes often is sent far more often than the bound needs.
 
 To try next: let origin nodes sublease their shares, as relays do. That changes the leases on which the budget rests, and has not been tried.
+By reading, [the relays' subleases](../internal/feeding/share/sublease.go) would not do as they are. They follow the number of partitions fed, which is equal in the test, and not the bytes that wait.
+And a tenant has one lender, which grants at most 67.5% of its share. That makes 56% of the link, and the test's layer needs over 60%.
 
 ## How it showed
 

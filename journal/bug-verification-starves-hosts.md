@@ -40,7 +40,21 @@ A layer that it cannot check, and that holds the frontier back, is not sent agai
 
 With delta coding, which is the default, the best of them went only from 8.8 to 7.9 s. A spilled row is one bit, so there is no room for its hash, and every range that has one must be listed.
 
+A second attempt measured where the time goes. In the test, the relays wait 2 s for their region to connect (`gather`), open their sessions in 1 s, and are verified in 2.2 s more.
+Only the last part is this bug, and it grows with the backlog. Each cell is the host's greatest age, from least to most in four simulated runs: two moments of restart, with and without delta coding.
+
+| seconds, against a bound of 6 | 1,200 rows, as in the test | 2,400 rows |
+|---|---|---|
+| no verification | 3.9 to 5.7 | 5.9 to 7.0 |
+| as it is | 5.6 to 6.8 | 8.2 to 9.2 |
+| no other row is sent until the comparison is done | 5.6 to 6.9 | 8.2 to 9.2 |
+| a relay stops waiting for its region once it has caught up with a sibling | 3.5 to 5.0 | 6.9 to 8.2 |
+| both | 3.6 to 5.0 | 6.9 to 8.0 |
+
+So other rows do not delay the verification. **The shorter wait keeps the test's load within the bound, but is no fix,** and was not kept: it saves at most 2 s at any bound, and the real runs above refused for 8 and 17.
+
 **Not built.** The relay could pass on at once the rows that have arrived since its start. That is sound only for a host whose frontier has reached the one on the relay's disk, and that has every row
 which the disk has above it. A host is often a ping behind, so relays would have to drain before they stop, and log a frontier that lags.
+In 24 simulated restarts, the host met both conditions in every partition only once. It lacked up to 96 rows. So a fix must also let the relay ask for just those rows again, which needs a new message.
 
 **Until then,** restart one relay of a shard at a time, and only while the other is ready.
