@@ -231,15 +231,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [Ctrl-C inside an exception group left the last changes unpublished](bug-ctrl-c-in-a-group.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
-- [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
-- [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
-- [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
-- [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
-- [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
-- [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
-- [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
-- [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
+- [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
@@ -273,6 +266,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
 - [A new cluster kept rows that a newer region had deleted and forgotten](bug-forgotten-delete-in-a-new-cluster.md)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
+- [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
 - [A second override went back to a history that the first had given up, if that had a leader](bug-given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
@@ -280,9 +274,11 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
+- [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)
+- [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
 - [Idle watchers kept an origin node busy, and status could leave them out](bug-idle-watchers.md)
 - [An import before the override put all of a late region's newer rows in doubt](bug-import-before-the-override.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
@@ -298,6 +294,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [A long comparison was taken for a sick relay, and never ended](bug-long-comparison-taken-for-sickness.md)
+- [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)
 - [In a mesh, a relay with a lossy card got its work back too soon](bug-lossy-relay-passes-its-probe.md)
 - [A delete that a restored origin had lost was not made again](bug-lost-delete-is-not-made-again.md)
@@ -308,7 +305,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [A salvage that had lost a file left deleted rows in a new cluster](bug-missing-list-of-outlived-rows.md)
-- [A relay that was down through a change says that it keeps lost rows, though none is lost](bug-needless-set-aside.md) (open)
+- [A relay that was down through a change says that it keeps lost rows, though none is lost](bug-needless-set-aside.md)
+- [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
 - [A new host answered callers of any site until a relay had spoken](bug-new-host-places-no-caller.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)
 - [Publishers called a recorded table unknown, while one origin node was cut off](bug-new-table-called-unknown.md)
@@ -324,16 +322,18 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two optimizers that train copies of the weights let half an update out](bug-optimizers-that-train-copies.md)
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
-- [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md) (open)
+- [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md)
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)
+- [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A relay gave up a partition of which it had the last copy](bug-partition-given-up-before-set-aside.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A reader stayed with old relays that were cut off and still answered](bug-reader-stays-with-cut-off-relays.md)
+- [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
 - [A refused caller on a node's machine put a link over its budget](bug-refused-caller-on-a-nodes-machine.md)
@@ -386,6 +386,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two finished edits between two optimizers let half an update out](bug-two-edits-between-two-optimizers.md) (open)
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
+- [A relay deleted a checkpoint that it merely could not read](bug-unreadable-checkpoint.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
 - [An upgrade stalled at a member that had been filled from the first to be upgraded](bug-upgrade-stalls-after-a-round.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)

@@ -70,7 +70,7 @@ type file struct {
 	failure error
 	// withoutID says that the folder has an earlier file that was not loaded; see legacy.go.
 	withoutID bool
-	// expired says that Expire has removed the file.
+	// expired says that Expire has removed the file, or that it could not be read and was set aside.
 	expired bool
 	// kept says that Keep was called since the last Expire, which then leaves the file alone.
 	kept bool
@@ -180,9 +180,12 @@ func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	if !f.withoutID {
 		err = ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		c.replay(now, f)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	case unreadable(err):
+		c.keepUnreadable(f, err)
+	case !errors.Is(err, fs.ErrNotExist):
 		c.discard(f.name, err)
 	}
 	c.mu.Lock()

@@ -1,0 +1,73 @@
+package checkpoint
+
+import (
+	"io/fs"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// refusing is a folder of which one file cannot be opened.
+type refusing struct {
+	disk.FS
+	name string
+}
+
+func (f refusing) Open(name string) (disk.File, error) {
+	if name == f.name {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EACCES}
+	}
+	return f.FS.Open(name)
+}
+
+func TestFilesThatCannotBeReadOutlastTheNextSave(t *testing.T) {
+	for _, refused := range []string{fileName(0), logName(fileName(0))} {
+		t.Run(refused, func(t *testing.T) {
+			folder := disk.NewMemory()
+			r := startRelay(t, folder)
+			r.step()
+			r.checkpoint(target)
+			r.step()
+			r.step()
+			r.finishLog(r.files[0])
+
+			folder = folder.Clone()
+			restarted := start(t, refusing{folder, refused}, owner)
+			restarted.write(1000, rows)
+			restarted.SaveAll()
+
+			// What the documents tell an operator to do.
+			salvaged := folder.Clone()
+			names, _ := salvaged.List()
+			for _, name := range names {
+				if plain, aside := strings.CutPrefix(name, "unreadable-1-"); aside {
+					if err := salvaged.Rename(name, plain); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			if got := start(t, salvaged, owner).copy.Partition.Rows.Frontier; got != r.version {
+				t.Fatalf("the folder had version %d, and %v give version %d", r.version, names, got)
+			}
+			if got := recovered(t, salvaged.Clone()); got != r.version {
+				t.Errorf("the rows are of version %d, want %d", got, r.version)
+			}
+		})
+	}
+}
+
+func TestADiskThatNeverReadsKeepsOnlyAFewFiles(t *testing.T) {
+	folder := disk.NewMemory()
+	for range 2 * maxSetAside {
+		folder = folder.Clone()
+		n := start(t, refusing{folder, fileName(0)}, owner)
+		n.write(1, 1)
+		n.SaveAll()
+	}
+	names, _ := folder.List()
+	if kept := strings.Count(strings.Join(names, " "), "unreadable-"); kept != maxSetAside {
+		t.Errorf("the folder holds %v", names)
+	}
+}

@@ -1,0 +1,16 @@
+# A relay deleted a checkpoint that it merely could not read
+
+**How it showed.** A relay or host starts on a file that the system will not read: a restore has given it to another user, or the disk fails one read.
+The node deleted the checkpoint, though it was whole. If only the log could not be read, the next save replaced that.
+After a loss at the origin, those files may be the last copy of acknowledged rows.
+
+**Found by** a tester, by reading.
+
+**Cause.** `Cache.Load` took every error but "no such file" for damage.
+
+**Fix.** After an error of the system, the checkpoint and its logs are renamed to `unreadable-N-*`, and the node is filled by its peers as before. Only a file that was read and failed a check is deleted.
+Stopping the node would be simpler, but then one bad sector would need a person.
+
+**Tests.** `TestFilesThatCannotBeReadOutlastTheNextSave`, and `TestADiskThatNeverReadsKeepsOnlyAFewFiles` for the limit.
+
+**Cost.** Up to eight old files of a partition stay until an operator deletes them. The node's log names them, and status does not. A ninth is replaced by the next save.
