@@ -233,6 +233,14 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
+- [A history that began from a backup undid a disk's last publish](bug-backup-taken-for-an-election.md)
+- [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
+- [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
+- [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
+- [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
+- [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
+- [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
+- [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)

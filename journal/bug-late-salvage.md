@@ -25,7 +25,7 @@ But each record holds half a million rows, which a real model passes in seconds.
    So after an origin disk, which had every change up to there, `keep` is right for the rest. After a region, salvage its folders together with the later ones.
 
 **The third fix** is for a disk whose log ended in entries that were never committed. No later history leads through those, so part 3 took no row at all after such a disk.
-A group now remembers how new each rescue's own rows were, and keeps those of the tail one by one. What a later leader wrote is newer than the tail, if that leader had all that the disk knew to be committed.
+A group now remembers how new each rescue's own rows were, and keeps those of the tail one by one. A row of the tail that another history has changed is in doubt, as after a small rescue: [taking the other's was wrong](bug-backup-taken-for-an-election.md).
 
 The small records stay, for a small model that deletes most of its rows.
 

@@ -4,6 +4,7 @@ package ledger
 // the version that each rescued row had in the lost history. Another copy of that history is judged against those.
 // Of older rescues it remembers only how new each one's rows were, which still shows that a row from beyond there is newer.
 // It keeps those rows that may never have been committed, since no later history need lead through them.
+// One that does not is not known to be newer: it may have begun from a backup, and those rows may have been acknowledged.
 
 import (
 	"cmp"
@@ -52,17 +53,6 @@ func (s rescueSources) newestOf(key row.Key) row.Version {
 		}
 	}
 	return cmp.Or(s.Newest, s.From.Highest)
-}
-
-// standing returns the version by which to compare a source with a row of another copy, which shares the history up to some version.
-//
-// That is the source's own, unless it is from the tail of a deposed leader's log: the other copy has all that the disk knew to be committed,
-// and ended the term before the source. What it has written since is newer than that tail, as in changes.deposedUpTo.
-func (s rescueSources) standing(source, other, shared row.Version) row.Version {
-	if s.UnsureFrom != 0 && shared != 0 && s.UnsureFrom-1 <= shared && shared < source && s.From.TermOf(source) == s.From.TermOf(shared) && wasWrittenAfter(other, shared) {
-		return shared
-	}
-	return source
 }
 
 // size is in rows, or in what takes as much room.
@@ -147,7 +137,7 @@ func (r *rescued) compareOlder(salvaged row.Row, from history.Position, rescue r
 	// As in of, that row must lie on the way to the salvaged one, with no override between.
 	sources := r.older[i]
 	shared := history.LastShared(from, sources.From)
-	had := sources.standing(sources.newestOf(salvaged.Key), salvaged.Version, shared)
+	had := sources.newestOf(salvaged.Key)
 	newer = had < salvaged.Version && salvaged.Version <= from.Highest && had.Era() == salvaged.Version.Era() && had <= shared
 	return newer, !newer && sources.UnsureFrom != 0 && salvaged.Version <= shared
 }
@@ -209,9 +199,6 @@ func (r *rescued) of(table row.Table, salvaged []row.Row, from history.Position)
 		for packed := range slices.Chunk(sources.Rows, sourceBytes) {
 			key, source := row.Key(binary.LittleEndian.Uint64(packed)), row.Version(binary.LittleEndian.Uint64(packed[8:]))
 			version, asked := versions[key]
-			if asked && source <= sources.From.Highest {
-				source = sources.standing(source, version, shared())
-			}
 			// The older state must lie on the way to the newer, with no override between, which would have raised it unchanged.
 			// A row from beyond its salvage's position is an export's, and may be of another history.
 			if asked && version <= from.Highest && source <= sources.From.Highest && min(version, source) <= shared() && version.Era() == source.Era() {

@@ -188,7 +188,7 @@ func TestALargeRescueFromADiskIsJudgedAsASmallOneIs(t *testing.T) {
 			want    Verdict
 		}{
 			{1, newer, elected, Lost}, {1, lagging, elected, Superseded},
-			{2, newer, elected, Lost}, {2, newer, restored, Doubtful}, {2, lagging, elected, Superseded}, {2, newer, lost.At(newer), Lost},
+			{2, newer, elected, Doubtful}, {2, newer, restored, Doubtful}, {2, lagging, elected, Superseded}, {2, newer, lost.At(newer), Lost},
 		} {
 			salvaged := row.Row{Key: table.Key(c.id), Version: c.version, Value: []byte{9, 0, 0, 0}}
 			if got, ok := f.View().Judge(table, []row.Row{salvaged}, c.from); !ok || got[0].Verdict != c.want {
@@ -204,5 +204,28 @@ func TestALargeRescueFromADiskIsJudgedAsASmallOneIs(t *testing.T) {
 		if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// A disk does not know that its last publish was committed. A backup from just before it began another history,
+// which never had the row, or has since imported an older one.
+func TestAHistoryFromABackupDoesNotOutdateADisksLastPublish(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	backup := f.mustApply(changeOfRow(noon, 1, 1))
+	acknowledged, later := backup.Next(noon.Add(time.Second)), backup.Next(noon.Add(2*time.Second))
+	disk, restored := f.history.At(acknowledged), f.history.Begin(history.Term{ID: 5, After: backup}).At(later)
+	f.mustApply(OverrideEntry(anHourLater, 7, 0), nil)
+	f.mustApply(DiskSourcesEntry(f.version, table, []row.Row{{Key: table.Key(2), Version: acknowledged}}, disk, backup+1), nil)
+	entry, err := changeOfRow(anHourLater, 2, 5)
+	f.mustApply(AsRescue(entry, f.version), err)
+	for _, when := range []string{"remembered", "forgotten"} {
+		absent, older := row.Row{Key: table.Key(2), Version: later}, row.Row{Key: table.Key(2), Version: later, Value: []byte{9, 0, 0, 0}}
+		got, ok := f.View().Judge(table, []row.Row{absent, older}, restored)
+		if !ok || got[0].OfAbsence().Verdict != Doubtful || got[1].Verdict != Doubtful {
+			t.Errorf("%s: the row should be in doubt, whether the other history lacks it or has it: %+v", when, got)
+		}
+		f.rescued.size += maxRescued
+		f.mustApply(SourcesEntry(f.version, table, nil, disk), nil)
 	}
 }
