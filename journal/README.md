@@ -334,6 +334,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)
+- [Packets that a sender's own machine dropped stayed in flight for good](bug-own-drops-stay-in-flight.md)
 - [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A relay gave up a partition of which it had the last copy](bug-partition-given-up-before-set-aside.md)
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)

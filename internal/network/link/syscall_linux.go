@@ -35,3 +35,13 @@ func readTCPInfo(descriptor int, info *unix.TCPInfo) error {
 	}
 	return nil
 }
+
+// readSendQueue returns how many of the bytes written have not been acknowledged, whether or not they were sent.
+func readSendQueue(descriptor int) (int, error) {
+	var bytes int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&bytes)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(bytes), nil
+}

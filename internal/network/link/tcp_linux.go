@@ -49,11 +49,16 @@ func releaseBuffer(conn *net.TCPConn) bool {
 // A count of segments has 32 bits and wraps, so by itself its zero does not show that.
 func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 	info := new(unix.TCPInfo)
-	ok := control(conn, func(fd int) error { return readTCPInfo(fd, info) })
+	var held int
+	ok := control(conn, func(fd int) (err error) {
+		if err = readTCPInfo(fd, info); err == nil {
+			held, err = readSendQueue(fd)
+		}
+		return err
+	})
 	if !ok || info.Segs_in == 0 && info.Bytes_received == 0 && info.Bytes_sent == 0 {
 		return budget.Counters{}, false
 	}
-	inFlight := int64(info.Bytes_sent-info.Bytes_retrans) - int64(info.Bytes_acked) - int64(info.Sacked)*int64(info.Snd_mss)
 	return budget.Counters{
 		Sent:          info.Bytes_sent,
 		Acked:         info.Bytes_acked,
@@ -63,11 +68,21 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 		Resent:        info.Total_retrans,
 		OutOfOrder:    info.Rcv_ooopack,
 		Unsent:        int(info.Notsent_bytes),
-		Unacked:       int(max(inFlight, 0)),
+		Unacked:       unacked(info, held),
 		ReceiveWindow: int(info.Rcv_ssthresh),
 		Segment:       int(info.Snd_mss),
 		Header:        headerBytes(conn, info),
 	}, true
+}
+
+// unacked returns the bytes in flight, given how many the send queue held just after info was read.
+//
+// Either of two counts may be too high. A segment that this machine's own qdisc or firewall drops counts as sent, and
+// does so again when it leaves, but never as resent, so the totals drift for good. The queue may have had a write since.
+func unacked(info *unix.TCPInfo, held int) int {
+	byTotals := int64(info.Bytes_sent-info.Bytes_retrans) - int64(info.Bytes_acked)
+	byQueue := int64(held) - int64(info.Notsent_bytes)
+	return int(max(min(byTotals, byQueue)-int64(info.Sacked)*int64(info.Snd_mss), 0))
 }
 
 func headerBytes(conn *net.TCPConn, info *unix.TCPInfo) int {
