@@ -210,10 +210,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A stolen relay can hold a linked region with a trickle](bug-a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](bug-accepted-loss-begins-no-era.md)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](bug-an-offer-and-no-rows.md)
+- [A node wrote to a folder of another cluster](bug-another-clusters-folder-written.md)
 - [After one lost answer, each request got the next one's version](bug-answers-matched-by-order.md)
 - [A parametrized embedding was published with autocast's rounding](bug-autocast-rounds-a-weight.md)
 - [A backup from before the upgrade was not seen to be a copy](bug-backup-from-before-the-mark.md)
 - [A backup that was written over the origin's folders passed for the originals](bug-backup-over-a-live-folder.md)
+- [A history that began from a backup undid a disk's last publish](bug-backup-taken-for-an-election.md)
 - [A tower was published between the steps of its two optimizers](bug-between-two-optimizers.md)
 - [New relays waited for good if the bound had ever been off](bug-bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](bug-caller-admitted-at-a-start.md)
@@ -233,14 +235,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
-- [A history that began from a backup undid a disk's last publish](bug-backup-taken-for-an-election.md)
-- [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
-- [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
-- [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
-- [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
-- [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
-- [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
-- [A partial salvage could leave a tower without its seal](bug-partial-salvage-leaves-a-tower-unsealed.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)

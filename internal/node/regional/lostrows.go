@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"strings"
 	"time"
@@ -28,8 +29,11 @@ func (n *Node) keepKnownSaved(ctx context.Context) {
 }
 
 // saveKnown writes the seals last, so that they are no older than the marks.
-func (n *Node) saveKnown() error {
-	err := n.Cache.SaveKnown(n.Replica.Known())
+// A node that has no peer and has learned nothing writes no marks, since its folder may be another cluster's.
+func (n *Node) saveKnown() (err error) {
+	if known := n.Replica.Known(); len(n.Replica.Peers()) > 0 || !maps.Equal(known, n.recalled) {
+		err = n.Cache.SaveKnown(known)
+	}
 	seals, _ := n.Replica.Seals()
 	return errors.Join(err, n.Cache.SaveSeals(seals))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/link"
@@ -57,6 +58,8 @@ type Node struct {
 	log     *slog.Logger
 	loaded  atomic.Bool
 	holds   atomic.Pointer[[]partition.ID]
+	// recalled is what the copies knew once they were loaded.
+	recalled map[partition.ID]history.Claim
 	// lostRowsTrouble is from the last saveLostRows.
 	lostRowsTrouble atomic.Pointer[error]
 }

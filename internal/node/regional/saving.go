@@ -52,6 +52,7 @@ func (n *Node) load(ctx context.Context) {
 			n.Cache.ResumeLogs()
 		}
 		n.Replica.Recall(clock.Now(), n.Cache.LoadKnown())
+		n.recalled = n.Replica.Known()
 		n.Replica.RecallSeals(n.Cache.LoadSeals())
 		n.Replica.KeepLostRows()
 		n.loaded.Store(true)

@@ -1,0 +1,42 @@
+package regional
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// The node stopped with a frontier, and before the first mark. It then runs where nobody takes it, as in another cluster.
+func TestANodeThatMeetsNobodyLeavesItsFolderAlone(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := t.TempDir()
+	folder, err := disk.OS(path)
+	must(err)
+	n := openOn(t, folder)
+	must(n.Cluster.Adopt(clusterid.New([16]byte{1})))
+	held := n.Replica.Copy(0)
+	held.TakeHistory(history.History{}.Begin(history.Term{ID: 7}))
+	held.Partition.Rows.RaiseCeiling(5)
+	held.Partition.Rows.Advance(5)
+	held.Partition.Changed++
+	n.Cache.SaveAll()
+	must(n.Close())
+
+	n = openOn(t, folder)
+	if got := n.Replica.Known()[0].Version; got != 5 {
+		t.Fatalf("it knows of version %d, want its frontier", got)
+	}
+	must(n.saveKnown())
+	if _, err := os.Stat(filepath.Join(path, "known")); err == nil {
+		t.Error("it wrote a file, though it has learned nothing")
+	}
+}
