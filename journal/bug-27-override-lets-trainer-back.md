@@ -12,6 +12,9 @@ The entry has a new word of flags for this. Without it, the replay of an older l
 
 **Cost.** Every trainer must be restarted after an override, which the documents already asked for. An earlier release cannot apply the new entry, so upgrade all origin nodes before an override.
 
-**Left.** If group 0 is not among the groups overridden, an opening that was held up on its way since before the loss is still taken by a group that has lost the writer's later ones.
+**A group that is overridden without group 0** at first still took an opening that had been held up on its way since before the loss, if it had lost the writer's later ones.
+Now a leader has group 0 take each opening first, and group 0 has not lost them. That answer counts only in the leader's term in which it was asked for, so it cannot outlast an override.
+The tests are `TestAGroupThatLacksAWritersLastOpeningLetsNoReplacedTrainerIn`, in which the group is never sent the later opening in place of losing it, and `TestGroupZerosWordOnAnOpeningIsGoodForOneTerm`.
+An opening now waits for three commits in a row where it waited for two, and adds two entries to group 0's log for each group, where it added one.
 
 **Found by** the review that made the list of known bugs.

@@ -113,7 +113,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		return err
 	}
 	if request.Rows == nil && request.Stamp.GetEpoch() != 0 {
-		if err := o.checkEpoch(ctx, request.Stamp.Epoch); err != nil {
+		if err := o.checkOpening(ctx, request.Group, request.Stamp); err != nil {
 			return err
 		}
 	}
@@ -136,11 +136,38 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	})
 }
 
+// checkOpening has group 0 take every opening before any other group does. Another group may have been overridden
+// by itself, and have lost the opening of this writer's successor. Group 0 has that, unless it has begun a new era.
+func (o *origin) checkOpening(ctx context.Context, number uint32, stamp *freshetv1.Stamp) error {
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	return o.withinOneTerm(number, func() error {
+		if number == 0 {
+			return o.checkEpoch(ctx, stamp.Epoch)
+		}
+		_, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: 0, Stamp: stamp})
+		return err
+	})
+}
+
+// withinOneTerm passes a check only if this node has led a group in one term throughout, so that no override came between.
+func (o *origin) withinOneTerm(number uint32, check func() error) error {
+	term, leads := (*o.terms.Load())[number]
+	if !leads {
+		return group.ErrNotLeader
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	if (*o.terms.Load())[number] != term {
+		return group.ErrNotLeader
+	}
+	return nil
+}
+
 // checkEpoch refuses to open a writer in an epoch that group 0 has not reached. An epoch
 // is a version of that group, so one from its future would fence all who come after it.
 func (o *origin) checkEpoch(ctx context.Context, epoch uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
-	defer cancel()
 	newest, err := o.leaders.NewEpoch(ctx)
 	if err != nil {
 		return err
